@@ -57,3 +57,10 @@ On a starved machine the nodes were already spacing their writes when "calm", so
 - **The entrance shuts late for a p99 of 100 ms.** Finding the limit takes a queue of 35 ms, every few seconds. A node could remember the spacing at which that came, and probe seldom.
 - **Moves ignore the network.** A snapshot's transfer from a full node competes with its players. Placement counts no packets.
 - The rule for full processors is tested only in a model. `squeeze` has only the Rust client.
+
+## A second reading
+
+**Found:** a world counted as late by its whole wait, which includes its own running time. So a game with 30 ms ticks and few calls would have shut the entrance for good at 200 players, on a node with idle cores.
+Changes now say how long they ran, and only the rest counts against newcomers. Asking that the world's queue never empty would not do, since small worlds on a full thread wait for each other, and not for themselves.
+
+**Left:** a path that lengthens by over 35 ms on all of a node's links at once passes for a queue, until it has been learnt at 1 ms a second. That was reasoned, and not timed.

@@ -54,3 +54,12 @@ A gateway asks after 125 ms and repeats after 250, so on a healthy network a los
 
 A stall that ends by itself within 960 ms is a false alarm. From the second in a minute, each doubles the limit, up to 960 ms. A node whose writes are [spaced out](full-nodes.md) gets that spacing besides.
 A stalled copy that still runs what the others commit waits 500 ms before it closes anyone, and one that does not holds its players. This is tested in a model and the simulator. **No full night has been run with it.**
+
+## A second reading
+
+**Found:** a hold can turn into a notice, as when the copy is still behind after 5 s. If it then recovered, the players who were left never got `CutOff(false)`, and went on looking for another node. Their calls had also been let go before the copy knew whether its world was closed.
+The gateway now remembers that it has told them, and both last until the copy serves.
+
+**Read, and not broken:** a trace is asked for again at every sweep and ends with the epoch, and f116f0ee answers one. A held player's query closes the socket, a hello is refused, and a token's lease does not depend on the hold.
+
+**Left:** since a connection is replaced after 2 s and not 1, a cut of 0.6 to 2 s waits longer for TCP's next attempt. That was reasoned, and not timed.

@@ -8,6 +8,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
@@ -123,6 +124,8 @@ pub struct Advance {
     pub position: Position,
     /// When the first of the transactions was handed to the executor.
     pub waiting_since: Moment,
+    /// How much of the time since then went on running them.
+    pub ran_for: Duration,
     pub changes: FeedChanges,
     /// Only those for this process.
     pub notices: Vec<Notice>,
@@ -152,7 +155,7 @@ pub enum Done {
     Outside(Position, std::sync::Arc<reprise_world::outside::Outside>),
     Surveyed(Box<crate::survey::Inventory>),
     /// The leap of the calendar that had been withheld.
-    ClockAccepted(Result<std::time::Duration, Error>),
+    ClockAccepted(Result<Duration, Error>),
     Founded(Result<(), Error>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.

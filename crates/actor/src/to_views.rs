@@ -6,6 +6,7 @@
 )]
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
@@ -67,6 +68,8 @@ pub struct Ran {
     pub position: Position,
     /// When the first of the entries was handed to the executor.
     pub waiting_since: Moment,
+    /// How much of the time since then went on running them.
+    pub ran_for: Duration,
     /// The size of the world's rows.
     pub world_bytes: usize,
     /// See [`Tables::undone_bytes`].

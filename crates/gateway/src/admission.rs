@@ -187,7 +187,7 @@ mod tests {
                 let is_committed = |call: &mut (_, Moment)| commit(call.1) <= self.now;
                 if let Some((sender, at)) = self.queue.pop_front_if(is_committed) {
                     let (lag, tuning, now) = (&mut self.lag, &self.tuning, self.now);
-                    lag.add(now.since(commit(at)), tuning, now);
+                    lag.add(now.since(commit(at)), Duration::ZERO, tuning, now);
                     self.admission.on_advance(lag, tuning, now);
                     self.admission.on_answer(lag, now.since(at));
                     self.own[sender] -= 1;
@@ -250,7 +250,7 @@ mod tests {
         let (admission, tuning) = (&mut model.admission, &model.tuning);
         let admitted = (1..=20).map(|tenth| {
             let now = model.now + STEP * 100 * tenth;
-            model.lag.add(Duration::ZERO, tuning, now);
+            model.lag.add(Duration::ZERO, Duration::ZERO, tuning, now);
             admission.on_advance(&model.lag, tuning, now);
             admission.admits(&model.lag, (30_000, 0), tuning, now)
         });

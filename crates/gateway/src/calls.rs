@@ -152,7 +152,7 @@ impl Calls {
         };
         self.unanswered.insert(place, call);
         let proposal = payer.propose(self.input(place, invocation));
-        if route.holds_players() {
+        if route.has_told_of_cut {
             self.has_kept_calls = true;
         } else {
             route.proposals.push(proposal.clone());
@@ -236,7 +236,7 @@ impl Calls {
     }
 
     pub(super) fn propose_again(&mut self, route: &mut WorldRoute, now: Moment) {
-        self.has_kept_calls = route.holds_players();
+        self.has_kept_calls = route.has_told_of_cut;
         if !self.has_kept_calls && !self.is_empty() && self.is_intact() {
             reached("node: a gateway proposes calls again");
             route

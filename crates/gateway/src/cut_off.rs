@@ -12,6 +12,7 @@ use super::Gateway;
 impl Gateway {
     /// A client that cannot be told is closed, and so is one that has yet to be welcomed.
     pub(super) fn hold_players(&mut self, world: WorldId, reason: &Error) {
+        self.routes.get(world).has_told_of_cut = true;
         self.close_all(world, reason, |it| {
             !it.is_playing() || it.minor < NEWEST_MINOR
         });
@@ -21,7 +22,9 @@ impl Gateway {
         }
     }
 
+    /// Some may be left even if the hold has ended, since their notice had yet to run out.
     pub(super) fn release_players(&mut self, world: WorldId) {
+        self.routes.get(world).has_told_of_cut = false;
         for slot in self.players_of(world) {
             reached("node: a player has outwaited a cut");
             self.say(slot, &ServerMessage::CutOff(false));

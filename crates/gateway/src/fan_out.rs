@@ -53,7 +53,7 @@ impl Recipients {
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
         self.routes.get(world).position = advance.position;
-        self.note_lag(world, advance.waiting_since);
+        self.note_lag(world, advance);
         self.report_overload(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
         let slots = self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use reprise_actor::{Response, ToReplicator, Tuning};
+use reprise_actor::{Advance, Response, ToReplicator, Tuning};
 use reprise_limits::StandingLag;
 use reprise_types::{Moment, WorldId};
 
@@ -41,11 +41,23 @@ pub(super) struct LateWorlds {
 }
 
 impl Lag {
-    /// Changes have come after this wait. Returns the least wait of a period, if one has ended and the queue never emptied.
-    pub(super) fn add(&mut self, wait: Duration, tuning: &Tuning, now: Moment) -> Option<Duration> {
+    /// Changes have come after this wait, of which they `ran_for` some. Returns the least wait of a period, if one has
+    /// ended and the queue never emptied.
+    pub(super) fn add(
+        &mut self,
+        wait: Duration,
+        ran_for: Duration,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Option<Duration> {
         let (_, last_came_at) = std::mem::replace(&mut self.latest, (wait, now));
         for (since, response) in self.late_since.iter_mut().zip(RESPONSES) {
-            *since = (wait > tuning.lag_for(response)).then(|| since.unwrap_or(now));
+            let lag = match response {
+                // A long tick is as long on a node that has room.
+                Response::RefuseNewcomers => wait.saturating_sub(ran_for),
+                _ => wait,
+            };
+            *since = (lag > tuning.lag_for(response)).then(|| since.unwrap_or(now));
         }
         // If these were committed after the last ones came, then the queue was empty in between.
         let is_short = wait <= tuning.lag_for(Response::SlowBackground);
@@ -89,15 +101,14 @@ impl LateWorlds {
 }
 
 impl Gateway {
-    /// Changes that were committed at `since` have come.
-    pub(super) fn note_lag(&mut self, world: WorldId, since: Moment) {
+    pub(super) fn note_lag(&mut self, world: WorldId, advance: &Advance) {
         let (route, tuning, now) = (
             self.routes.get(world),
             &self.process.config.tuning,
             self.now,
         );
-        let lag = &mut route.lag;
-        let standing_wait = lag.add(now.since(since), tuning, now);
+        let (lag, since) = (&mut route.lag, advance.waiting_since);
+        let standing_wait = lag.add(now.since(since), advance.ran_for, tuning, now);
         if self.late_worlds.count(lag, tuning, now) {
             self.process.entrance.on_full(tuning, now);
         }
@@ -124,7 +135,7 @@ mod tests {
     fn only_a_queue_that_never_empties_is_reported() {
         let reports = |wait_ms: fn(u32) -> u32| {
             let (mut lag, tuning) = (Lag::default(), Tuning::default());
-            let add = |ms| lag.add(MS * wait_ms(ms), &tuning, Moment(0) + MS * ms);
+            let add = |ms| lag.add(MS * wait_ms(ms), MS, &tuning, Moment(0) + MS * ms);
             Vec::from_iter((0..=100).filter_map(add).map(|it| it.as_millis()))
         };
 
@@ -136,7 +147,10 @@ mod tests {
     fn a_long_tick_on_a_thread_that_rests_in_between_is_no_queue() {
         let (mut lag, tuning, tick) = (Lag::default(), Tuning::default(), MS * 10);
         for beat in 1..100 {
-            assert_eq!(lag.add(tick, &tuning, Moment(0) + tick * 5 * beat), None);
+            assert_eq!(
+                lag.add(tick, tick, &tuning, Moment(0) + tick * 5 * beat),
+                None
+            );
         }
     }
 
@@ -147,7 +161,7 @@ mod tests {
         (0..3000).any(|ms| {
             let (world, now) = (ms as usize % 20, Moment(0) + MS * ms);
             let is_late = world < late_worlds && ms < late_for;
-            lags[world].add(if is_late { MS * 30 } else { MS }, &tuning, now);
+            lags[world].add(if is_late { MS * 30 } else { MS }, MS, &tuning, now);
             worlds.count(&mut lags[world], &tuning, now)
         })
     }

@@ -297,7 +297,7 @@ impl Gateway {
         self.tell_spares(world);
 
         let held_players = old.as_ref().is_some_and(|it| it.holds_players);
-        let is_back = held_players && status.refusal.is_none();
+        let is_back = self.routes.get(world).has_told_of_cut && status.refusal.is_none();
         if is_back {
             self.release_players(world);
         }
@@ -319,7 +319,7 @@ impl Gateway {
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);
-        } else if held_players && !status.holds_players {
+        } else if is_back {
             self.propose_kept_calls(world);
         }
     }

@@ -39,6 +39,8 @@ pub(super) struct WorldRoute {
     pub needs_trace: bool,
     /// Whatever was proposed before this has been executed here, or lost.
     pub traced_before: Moment,
+    /// Whether its players have been told that the copy is cut off, which has not served since. Their calls wait here.
+    pub has_told_of_cut: bool,
     pub in_flight: InFlight,
     /// Held by each HTTP call that is in flight, so that they can be counted.
     pub requests: Arc<()>,
@@ -91,11 +93,6 @@ impl WorldRoute {
         self.status
             .as_ref()
             .is_some_and(|status| status.primary.is_some())
-    }
-
-    /// Whether its players' calls wait here, since the copy is cut off or has yet to catch up after that.
-    pub(super) fn holds_players(&self) -> bool {
-        self.status.as_ref().is_some_and(|it| it.holds_players)
     }
 
     /// The payer, for an input that runs the module's reducer for `trigger` if it has one.

@@ -128,6 +128,7 @@ impl Following {
         if let Some(mut earlier) = self.queued.take() {
             earlier.notices.append(&mut ran.notices);
             (ran.notices, ran.waiting_since) = (earlier.notices, earlier.waiting_since);
+            ran.ran_for += earlier.ran_for;
         }
         self.queued_bytes += ran.changes.bytes();
         self.queued_changes.push(ran.changes.clone());
@@ -159,6 +160,7 @@ impl Following {
         let advance = Advance {
             position: ran.position,
             waiting_since: ran.waiting_since,
+            ran_for: ran.ran_for,
             changes: changes.unwrap_or_default(),
             notices: std::mem::take(&mut ran.notices),
         };
@@ -341,6 +343,7 @@ impl Following {
             let advance = Advance {
                 position: self.position,
                 waiting_since: now,
+                ran_for: Default::default(),
                 changes,
                 notices: Default::default(),
             };

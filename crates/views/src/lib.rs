@@ -212,6 +212,7 @@ impl ViewActor {
                 let advance = Advance {
                     position: ran.position,
                     waiting_since: ran.waiting_since,
+                    ran_for: ran.ran_for,
                     changes: Default::default(),
                     notices: ran.notices,
                 };

@@ -173,6 +173,7 @@ mod tests {
             notices: Vec::new(),
             position: Position(1),
             waiting_since: rows.spared_until + wait,
+            ran_for: Duration::ZERO,
             world_bytes: store.tables().logical_bytes() as usize,
             undone_bytes: store.tables().undone_bytes(),
         };

@@ -5,6 +5,7 @@
 //! are slow is behind like any other: its gateways refuse calls, and then its clients go elsewhere.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::{
     Done, Effect, FromExecutor, GatewayId, Ran, Ticket, ToGateway, ViewActorId, ViewEvent,
@@ -20,6 +21,8 @@ use crate::limits::{HANDOVER_BYTES, MAX_UNPINGED_BYTES};
 pub(super) struct Handover {
     /// The entries since the last one.
     pub changes: ChangeLog,
+    /// How long all those before them took to run.
+    measured: Duration,
     /// What has been handed over since the last ping.
     unpinged_bytes: usize,
     pinged_at: Moment,
@@ -59,6 +62,8 @@ impl Running {
             }
         }
         let changes = self.handover.changes.take();
+        let measured = self.effort.measured;
+        let ran_for = measured - std::mem::replace(&mut self.handover.measured, measured);
         if changes.is_empty() && notices.iter().all(Vec::is_empty) {
             return;
         }
@@ -71,6 +76,7 @@ impl Running {
                 notices,
                 position: self.world.position(),
                 waiting_since,
+                ran_for,
                 world_bytes: self.world.tables().logical_bytes() as usize,
                 undone_bytes: self.world.tables().undone_bytes(),
             };

@@ -1,7 +1,9 @@
 //! A gateway on a full network repeats nothing that may only be queueing, and keeps its room for those who are inside.
 
-use reprise_types::SessionId;
-use reprise_types::protocol::ServerMessage;
+use reprise_actor::Advance;
+use reprise_types::protocol::{NEWEST_MINOR, ServerMessage};
+use reprise_types::{Sequence, SessionId};
+use reprise_world::{Notice, NoticeBody};
 
 use super::*;
 
@@ -56,11 +58,68 @@ impl Desk {
             connection,
             world: "vale".into(),
             address: None,
-            minor: MINOR,
+            minor: NEWEST_MINOR,
         };
         let bytes = wire::encode(&hello).into();
         self.turn([opened, GatewayEvent::Frame { connection, bytes }], ms)
     }
+
+    /// With one player, who has been welcomed.
+    fn with_a_player() -> Self {
+        let mut desk = Self::new();
+        desk.turn([catalog_of(1)], 0);
+        let effects = desk.hello(Identity::guest(1), Claim::Open { nonce: 1 }, 0);
+        let to = orders(&effects).find_map(|order| match order {
+            ToReplicator::Propose(inputs) => match inputs[0].input()?.as_ref() {
+                Input::Attach(attach) => Some(attach.origin),
+                _ => None,
+            },
+            _ => None,
+        });
+        let body = NoticeBody::Attached {
+            session: SessionId(1),
+            attachment: 1,
+            position: Position(1),
+        };
+        let to = to.expect("the claim is proposed");
+        let advance = Advance {
+            notices: vec![Notice { to, body }],
+            ..advance(0, 0, 0)
+        };
+        let news = ToGateway::Advanced(advance.into());
+        desk.turn([GatewayEvent::Local(WorldId(1), news)], 0);
+        desk
+    }
+
+    fn hear(&mut self, status: Status, ms: i64) -> Vec<Effect> {
+        let news = ToGateway::Status(status);
+        self.turn([GatewayEvent::Local(WorldId(1), news)], ms)
+    }
+}
+
+/// Changes that come at `ms`, having queued and run for so long.
+fn advance(ms: i64, queued_ms: i64, ran_ms: u32) -> Advance {
+    Advance {
+        position: Position(1),
+        waiting_since: Moment((ms - queued_ms - i64::from(ran_ms)) * 1000),
+        ran_for: Duration::from_millis(ran_ms.into()),
+        changes: Default::default(),
+        notices: Vec::new(),
+    }
+}
+
+fn told(effects: &[Effect]) -> Vec<ServerMessage> {
+    let mut messages = Vec::new();
+    for effect in effects {
+        if let Effect::SendClient(_, frame) = effect {
+            let frame = frame.joined();
+            let mut rest = &frame[..];
+            while !rest.is_empty() {
+                messages.push(wire::take(&mut rest).unwrap());
+            }
+        }
+    }
+    messages
 }
 
 fn orders(effects: &[Effect]) -> impl Iterator<Item = &ToReplicator> {
@@ -101,10 +160,7 @@ fn a_full_node_tells_newcomers_when_to_come_back_and_admits_the_rest() {
     (desk.process.entrance).on_full(&desk.process.config.tuning, Moment(0));
 
     let refused = desk.hello(Identity::guest(1), new(), 0);
-    let told = refused.iter().find_map(|effect| match effect {
-        Effect::SendClient(_, frame) => wire::decode(&frame.joined()).ok(),
-        _ => None,
-    });
+    let told = told(&refused).pop();
     let Some(ServerMessage::Closing(error)) = told.filter(|_| !proposes(&refused)) else {
         panic!("the newcomer was let in");
     };
@@ -115,4 +171,51 @@ fn a_full_node_tells_newcomers_when_to_come_back_and_admits_the_rest() {
     assert!(proposes(&desk.hello(Identity::OWNER, new(), 0)));
     let later = error.retry_after_ms.unwrap().into();
     assert!(proposes(&desk.hello(Identity::guest(1), new(), later)));
+}
+
+#[test]
+fn a_hold_that_has_turned_into_a_notice_lasts_until_the_copy_serves() {
+    let mut desk = Desk::with_a_player();
+    let unfit = |reason: &str| Status {
+        refusal: Some(ErrorCode::Unavailable.because(reason)),
+        ..asleep()
+    };
+    let cut_off = Status {
+        holds_players: true,
+        ..unfit("it cannot reach its peers")
+    };
+    assert_eq!(told(&desk.hear(cut_off, 10)), [ServerMessage::CutOff(true)]);
+    let sequence = Sequence(1);
+    let call = GatewayEvent::Frame {
+        connection: ConnectionId(1),
+        bytes: wire::encode(&ClientMessage::Withdraw { sequence }).into(),
+    };
+    assert!(!proposes(&desk.turn([call], 20)));
+
+    let behind = Status {
+        notice: Duration::from_secs(4),
+        grace: Duration::from_millis(500),
+        ..unfit("it is catching up")
+    };
+    let is_early = proposes(&desk.hear(behind, 30));
+    let back = desk.hear(asleep(), 40);
+
+    assert_eq!(told(&back), [ServerMessage::CutOff(false)]);
+    assert!(!is_early, "it has yet to hear whether its world was closed");
+    assert!(proposes(&back));
+}
+
+#[test]
+fn long_ticks_shut_no_one_out_unless_they_queue() {
+    let admits = |queued_ms, ran_ms| {
+        let mut desk = Desk::new();
+        for (ms, world) in (100..3000).step_by(50).zip((2..10).cycle()) {
+            let news = ToGateway::Advanced(advance(ms, queued_ms, ran_ms).into());
+            desk.turn([GatewayEvent::Local(WorldId(world), news)], ms);
+        }
+        proposes(&desk.hello(Identity::guest(1), Claim::Open { nonce: 1 }, 3000))
+    };
+
+    assert!(admits(1, 30));
+    assert!(!admits(30, 1));
 }
