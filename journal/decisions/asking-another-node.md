@@ -81,4 +81,7 @@ A move needs a majority, and those who knew of it would say so. A refusal now co
 - During a fault, `Standing` tells someone with no token that a named world exists, and the numbers of its lost nodes. The page on security now says so.
 - An older node gives no proof, so each move from one counts as a false alarm. With a fault every four seconds, a player came to wait 1.6 s before leaving, where the older client took 0.2 to 0.7.
 - A server that makes matches by one private URL is now given that URL back, in place of the nodes' own. It cannot be told from a proxy's.
-- `squeeze`, once, at a load of 250: 99.5% of calls were answered within a second at 80%, and **2% at 60%**, with none wrong. The calm need came out at 6,605 packets a second, where [it had been](full-nodes.md) about 8,500. So the second cap was 47% of that, which may be the whole cause. It wants a quiet machine.
+- **`squeeze` collapses at 60%, with everything merged.** In two runs, at loads of 250 and 70, 99.5% and 100% of calls were answered within a second at 80%, and 2% and 0.6% at 60%. None was wrong. The calm need came out at 6,600 and 6,000 packets a second, where [it had been](full-nodes.md) about 8,500, so the second cap was 47% and 42% of that. That may be the whole cause. The calm reply p99 was 99 and 114 ms, where it had been 47, and we did not find out why.
+  Its fleet, in one run, answered everything within a second as soon as it was relieved, and took 12 s to settle. After the loss of a machine it took 2.
+
+`far-players` again, once for 60 s, without the fix above. At 100 ms and 1%, in the worst client: no needless move or wrong answer, 4.4 round trips to enter, a freeze of 118 ms, a reply p99 of 437 ms, and 1.8 s through a change of address. The targets of 4 and 100 are still missed.
