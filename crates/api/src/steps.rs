@@ -53,10 +53,7 @@ impl Api<'_> {
                     return Ok(step);
                 }
             }
-            // The request itself comes later, when this node may have forgotten a pause.
-            RequestKind::Permit(_) => {
-                return self.meant_world(pending).map(|_| Step::Respond(json!({})));
-            }
+            RequestKind::Permit(_) => return self.permit(ticket, pending),
             RequestKind::Publish(publication) => match (&pending.wait, pending.world) {
                 _ if pending.compiled.is_none() => {
                     return Ok(self.compile(ticket, pending, publication.module.clone()));
@@ -97,6 +94,17 @@ impl Api<'_> {
         }
 
         self.step_towards_world(ticket, pending)
+    }
+
+    /// The request itself comes later, when this node may have forgotten a pause. By then the public port must know
+    /// where its world is, however new that is.
+    fn permit(&mut self, ticket: Ticket, pending: &PendingRequest) -> Stepped {
+        let may_be_behind = self.meant_world(pending)?.is_none() && pending.synced.is_none();
+        let can_ask = self.host.route(WorldId::DIRECTORY).refusal().is_none();
+        Ok(match may_be_behind && can_ask {
+            true => self.sync(WorldId::DIRECTORY, ticket),
+            false => Step::Respond(json!({})),
+        })
     }
 
     fn step_towards_world(&mut self, ticket: Ticket, pending: &mut PendingRequest) -> Stepped {

@@ -31,6 +31,11 @@ impl Metrics {
         Some(urls)
     }
 
+    /// Whether this node has heard of a world of this name.
+    pub fn is_listed(&self, world: &str) -> bool {
+        self.directory().is_some_and(|it| it.world(world).is_some())
+    }
+
     fn is_being_rebuilt(&self, world: WorldId) -> bool {
         let meter = lock(&self.copies).get(&world).and_then(Weak::upgrade);
         meter.is_some_and(|it| it.is_being_rebuilt())

@@ -137,6 +137,24 @@ fn a_match_is_made_through_a_proxy_and_is_entered_there() {
     Player::connect(&Config::new(nodes), &world);
 }
 
+/// A busy directory's log comes to such a node in batches.
+#[test]
+fn a_call_to_a_new_match_is_passed_on_by_a_node_that_has_yet_to_hear_of_it() {
+    let stage = Stage::with(WORLD);
+    stage.order("world template mischief");
+    let node = Newcomer::reader(&stage);
+    let public = stage.at(vec![node.url().to_owned()]);
+    let config = Config::new(&stage.urls).token(&stage.token);
+
+    for key in 0..12 {
+        let made = crate::rig::finish(Match::create(&config, WORLD, &key.to_string()));
+        let (world, own) = (made.unwrap().world, json!({"name": "own"}));
+        let bump = |_| public.call(0, &world, "bump", &own, Some("first"));
+
+        assert_eq!(stage.insist([0], bump).success().unwrap()["value"], 1);
+    }
+}
+
 #[test]
 fn a_page_may_send_the_headers_that_its_libraries_add() {
     let stage = Stage::alone(WORLD);

@@ -14,7 +14,8 @@ use hyper::http::request::Parts;
 use hyper::upgrade::{self, OnUpgrade};
 use hyper::{HeaderMap, Response, StatusCode, Version};
 use hyper_util::rt::TokioIo;
-use reprise_node::{OutsideRequest, RequestKind};
+use reprise_auth::Need;
+use reprise_node::{OutsideRequest, Request, RequestKind};
 use reprise_tls::Address;
 use reprise_types::{Bytes, Error, ErrorCode};
 use tokio::io::copy_bidirectional;
@@ -71,7 +72,8 @@ impl Front {
         }
     }
 
-    pub(super) fn destination(&self, request: &HttpRequest) -> Option<Destination> {
+    /// The world and the verb of a request that this node would pass on, if it had no copy.
+    fn subject<'a>(&self, request: &'a HttpRequest) -> Option<(&'a str, &'a str)> {
         let mut steps = request.uri().path().strip_prefix("/v1/worlds/")?.split('/');
         let (world, verb) = (steps.next()?, steps.next()?);
         let is_socket = verb == "connect";
@@ -83,13 +85,42 @@ impl Front {
         let is_for_a_copy = VERBS.contains(&verb)
             || verb == "matches" && is_players()
             || (is_socket || verb == "status") && self.is_indirect(request);
-        if !is_for_a_copy
-            || request.method() == hyper::Method::OPTIONS
+        let must_stay = request.method() == hyper::Method::OPTIONS
             || request.headers().contains_key(NO_FORWARD)
-            || self.config.auth.is_confined()
-        {
-            return None;
-        }
+            || self.config.auth.is_confined();
+        (is_for_a_copy && !must_stay).then_some((world, verb))
+    }
+
+    /// A node hears late of a world that it has no part in. So it asks the directory about a name that it lacks, while
+    /// the request can still be passed on.
+    pub(super) async fn look_up(
+        &self,
+        request: &mut HttpRequest,
+        visit: &Visit,
+    ) -> Result<(), Error> {
+        let (world, need) = match self.subject(request) {
+            // A socket's client comes back when it is told to, and the rest are passed on late.
+            None | Some((_, "connect" | "publish" | "webhooks")) => return Ok(()),
+            Some((world, _)) if self.gauges.actors.is_listed(world) => {
+                return Ok(());
+            }
+            Some((world, "call")) => (world.to_owned(), Need::Call),
+            Some((world, _)) => (world.to_owned(), Need::Look),
+        };
+        let question = Request {
+            nonce: None,
+            world,
+            token: Some(self.authenticate(request, visit).await?.1),
+            address: None,
+            kind: RequestKind::Permit(need),
+        };
+        // Whatever is wrong, the request itself will be told.
+        _ = self.ask(Box::new(question)).await;
+        Ok(())
+    }
+
+    pub(super) fn destination(&self, request: &HttpRequest) -> Option<Destination> {
+        let (world, verb) = self.subject(request)?;
         let mut urls =
             self.gauges
                 .actors
@@ -99,7 +130,7 @@ impl Front {
         Some(Destination {
             world: world.to_owned(),
             urls,
-            needs_token: !is_socket
+            needs_token: verb != "connect"
                 && (verb, request.method()) != ("webhooks", &hyper::Method::POST),
         })
     }

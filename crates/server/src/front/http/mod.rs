@@ -239,7 +239,10 @@ impl Front {
             *request.method_mut() = hyper::Method::GET;
         }
         let is_shared = console::is_shared(&request);
-        let visit = self.client_of(&request, connection);
+        let visit = match self.client_of(&request, connection) {
+            Ok(visit) => self.look_up(&mut request, &visit).await.map(|()| visit),
+            refused => refused,
+        };
         let answer = match (visit, self.destination(&request)) {
             (Err(error), _) => Err(error),
             (Ok(visit), None) => self.answer(request, &visit).await,
