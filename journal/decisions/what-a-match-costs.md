@@ -37,7 +37,8 @@ The primary sends a node that does not vote up to 16 messages at once, and four 
 
 - before the answer to a read, so whatever must be current still is;
 - when the voters agree on a change to a world of which it has a copy, or to a node, a token, a template or the revision;
-- at the next two agreements after it has forwarded an input.
+- at the next two agreements after it has forwarded an input;
+- when they agree on a new world whose name was freed since the last batch.
 
 A new match's voters so get the row, the round and the attestations in one message, and wait for no timer. No message is new, so a cluster of mixed releases works.
 
@@ -97,3 +98,16 @@ Twelve nodes on 32 cores made 6,667 in 12 s with a longest wait of 76 ms, and af
 ## Checks
 
 `new_worlds_spare_a_bystander` requires that a drained node hears of thirty worlds in few batches, and that their voters wait for none. `worlds_are_asked_for_from_afar` requires that it makes no link to ask for one.
+
+## A second reading
+
+We went through every reader of a node's directory, to find those that had counted on its being only milliseconds behind. Two had.
+
+- **A call to a new match was answered with a 307.** The public port decides whether to pass a request on before any gateway has brought the directory up to date. The redirect names a private address, and loses the token.
+  On real nodes it happened within the first few matches of a stream. The port now asks the directory about a name that it lacks, and then decides. Keeping each body in case of a redirect would have cost every call memory.
+  A WebSocket behind a proxy is still told to come back.
+- **A message to a namesake could be refused.** A sender takes its directory's word for which world a name means, and refuses the message once that world is gone. So for 250 ms it could refuse one that was made after the new world.
+  This was found by reading, and `bystander_hears_of_a_namesake` shows only the old row that it rests on. Every node is now sent its batch when a name that was freed since the last one is given again. To do so at every deletion would have undone half of the gain.
+
+Issued tokens, unknown names, messages to names that do not exist and the lists of worlds each read through the primary, which releases the batch. Closures reach the world's own nodes at once. We found no fault in merging or in the relay.
+Six real nodes, half of them of the last release, made 120 worlds with no retry, whether the directory's voters were old or new.

@@ -51,6 +51,16 @@ pub fn concerned_nodes(old: &Tables, new: &Tables) -> Option<BTreeSet<NodeId>> {
     )
 }
 
+/// The names of the worlds that are in the first view and not in the second.
+pub fn names_only_in(one: &Tables, other: &Tables) -> BTreeSet<String> {
+    let rows = one.changed_rows(other, WORLDS);
+    let worlds = rows.filter_map(|row| WorldId::unpack(&mut Reader::new(row)).ok());
+    let absent = worlds.filter(|&it| super::world(other, it).is_none());
+    absent
+        .filter_map(|it| Some(super::world(one, it)?.name))
+        .collect()
+}
+
 /// Whether they say anything different of a node.
 pub fn have_nodes_changed(old: &Tables, new: &Tables) -> bool {
     new.changed_rows(old, NODES).next().is_some()

@@ -32,7 +32,9 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::changes::{ChangeTracker, changed_worlds, concerned_nodes, have_nodes_changed};
+pub use self::changes::{
+    ChangeTracker, changed_worlds, concerned_nodes, have_nodes_changed, names_only_in,
+};
 pub use self::checksums::Checksums;
 pub use self::closed::{closed_worlds, is_closed_to, set_access, testers};
 pub use self::deletions::{deletion_runs, deletion_runs_from, is_deleted};

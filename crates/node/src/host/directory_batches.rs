@@ -5,11 +5,12 @@
 //! after `Tuning::check_interval`, or as soon as the node needs them:
 //!
 //! - before the answer to any question of its own, such as a read;
-//! - when the voters have agreed on a change that concerns it, or on an input that it has forwarded.
+//! - when the voters have agreed on a change that concerns it, or on an input that it has forwarded;
+//! - when they have agreed on a new world, whose name it may still take for a deleted one's.
 //!
-//! No answer depends on this, since any node's directory may be behind. `journal/decisions/what-a-match-costs.md` has the figures.
+//! No promise depends on this, since any node's directory may be behind. `journal/decisions/what-a-match-costs.md` has the figures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::Tuning;
 use reprise_replication::Message;
@@ -28,6 +29,8 @@ pub(crate) struct DirectoryBatches {
     due_at: Option<Moment>,
     /// What is to be sent before anything else, in order.
     released: Vec<(NodeId, Message)>,
+    /// The worlds whose deletion may be among what is held.
+    freed_names: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -106,6 +109,15 @@ impl DirectoryBatches {
         !self.learners.is_empty()
     }
 
+    /// Returns whether some node may take a new world's name for an old one's. It would pass requests on to the old
+    /// world's nodes, and have messages for the new one refused.
+    pub(crate) fn on_names(&mut self, freed: BTreeSet<String>, taken: &BTreeSet<String>) -> bool {
+        if self.due_at.is_some() {
+            self.freed_names.extend(freed);
+        }
+        !self.freed_names.is_disjoint(taken)
+    }
+
     /// The voters have agreed on a later directory.
     pub(crate) fn on_agreed(&mut self, is_concerned: impl Fn(NodeId) -> bool) {
         for (&node, learner) in &mut self.learners {
@@ -120,6 +132,7 @@ impl DirectoryBatches {
     /// Releases all that is held if its time has come, and otherwise says when that is.
     pub(crate) fn review(&mut self, tuning: &Tuning, now: Moment) -> Option<Moment> {
         if self.due_at.take_if(|it| *it <= now).is_some() {
+            self.freed_names.clear();
             for (&node, learner) in &mut self.learners {
                 if let Some(held) = learner.held.take() {
                     learner.charge(tuning, now);

@@ -127,7 +127,10 @@ impl Replicator {
         }
         let old = &self.host.agreed_directory;
         let nodes = directory::concerned_nodes(old.tables(), agreed.tables());
-        let nodes = nodes.filter(|_| old.revision() == agreed.revision());
+        let freed = directory::names_only_in(old.tables(), agreed.tables());
+        let taken = directory::names_only_in(agreed.tables(), old.tables());
+        let has_namesake = self.shard.directory_batches.on_names(freed, &taken);
+        let nodes = nodes.filter(|_| old.revision() == agreed.revision() && !has_namesake);
         let is_concerned = |node| nodes.as_ref().is_none_or(|it| it.contains(&node));
         self.shard.directory_batches.on_agreed(is_concerned);
     }

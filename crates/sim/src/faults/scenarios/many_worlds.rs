@@ -234,27 +234,13 @@ impl Simulation {
 
     /// A node that has no part in new worlds hears of them in a few batches, and those that do have one wait for none.
     pub(super) fn new_worlds_spare_a_bystander(&mut self) -> Checked {
-        let (usual, tuning) = (Tuning::default(), &mut self.settings.tuning);
-        (tuning.message_bytes, tuning.uncommitted_bytes) =
-            (usual.message_bytes, usual.uncommitted_bytes);
-        (tuning.messages_in_flight, tuning.check_interval) =
-            (usual.messages_in_flight, BATCH_INTERVAL);
+        self.tune_for_batches();
         let bystander = self.play_beside_a_bystander()?;
 
         let (began, asked) = (self.now(), self.leading_voter(WorldId::DIRECTORY));
         let mut heard = BTreeSet::new();
         for name in (0..NEW_WORLDS).map(|it| format!("new-{it}")) {
-            let kind = RequestKind::Fleet(FleetRequest::CreateWorld);
-            self.ask_as_operator(asked, kind, name.clone());
-            let find = |it: &Self| directory::find(it.directory(), &name).map(|it| it.id);
-            self.until("the world to be listed", |it| find(it).is_some())?;
-            let world = find(self).expect("it is listed");
-            self.until("its copies to be made", |it| {
-                let copies = directory::copies_of(it.directory(), world);
-                copies
-                    .iter()
-                    .all(|copy| it.copy(copy.node, world).is_some())
-            })?;
+            self.create_at(asked, &name)?;
             heard.insert(self.position_at(bystander, WorldId::DIRECTORY));
         }
 
@@ -275,6 +261,60 @@ impl Simulation {
             it.position_at(bystander, WorldId::DIRECTORY) >= last
         })?;
         self.finish()
+    }
+
+    /// A node that still took the name for the old world would have messages for the new one refused.
+    pub(super) fn bystander_hears_of_a_namesake(&mut self) -> Checked {
+        self.tune_for_batches();
+        let bystander = self.play_beside_a_bystander()?;
+        // Its players have it read the directory.
+        self.glance_until("the bystander's copies to go", |it| {
+            directory::worlds(it.directory()).all(|row| it.copy(bystander, row.id).is_none())
+        })?;
+        let asked = self.leading_voter(WorldId::DIRECTORY);
+        let old = self.create_at(asked, "twin")?;
+        for number in 0..NEW_WORLDS / 2 {
+            self.create_at(asked, &format!("new-{number}"))?;
+        }
+
+        self.order_deletion(old, false);
+        self.until("the deletion", |it| {
+            directory::world(it.directory(), old).is_none()
+        })?;
+        self.create_at(asked, "twin")?;
+        self.run_for(BATCH_INTERVAL / 8)?;
+
+        let own = self.copy(bystander, WorldId::DIRECTORY);
+        require!(
+            Promise::Upkeep,
+            own.is_some_and(|it| directory::world(it.tables(), old).is_none()),
+            "node {bystander} still lists world {old}, whose name has been given again"
+        );
+        self.finish()
+    }
+
+    fn tune_for_batches(&mut self) {
+        let (usual, tuning) = (Tuning::default(), &mut self.settings.tuning);
+        (tuning.message_bytes, tuning.uncommitted_bytes) =
+            (usual.message_bytes, usual.uncommitted_bytes);
+        (tuning.messages_in_flight, tuning.check_interval) =
+            (usual.messages_in_flight, BATCH_INTERVAL);
+    }
+
+    /// Waits until the world's nodes have made their copies.
+    fn create_at(&mut self, asked: NodeId, name: &str) -> Checked<WorldId> {
+        let kind = RequestKind::Fleet(FleetRequest::CreateWorld);
+        self.ask_as_operator(asked, kind, name.to_owned());
+        let find = |it: &Self| directory::find(it.directory(), name).map(|it| it.id);
+        self.until("the world to be listed", |it| find(it).is_some())?;
+        let world = find(self).expect("it is listed");
+        self.until("its copies to be made", |it| {
+            let copies = directory::copies_of(it.directory(), world);
+            copies
+                .iter()
+                .all(|copy| it.copy(copy.node, world).is_some())
+        })?;
+        Ok(world)
     }
 
     /// The asker has no copy of any world, and so has links only to the directory's voters.
