@@ -64,3 +64,10 @@ These worlds slept after 2 s. With the default of five minutes, a rollout leaves
 ## Checks
 
 `node_restarts_beside_many_sleepers` requires that a node is ready before it has woken every copy, and that one without snapshots is not. The test on real nodes that removes one world's packs passes unchanged.
+
+## A second reading
+
+**`reprise node zones` passed a zone that was about to get a world's second seat,** as when a node in another zone is being drained. It counted only the present voters. It now supposes that each joiner in the zone takes the seat of a voter elsewhere.
+That also refuses during a move inside the zone, since the list does not say who leaves. A move of the directory's own seats, and one that is ordered after the answer, are still not seen.
+
+Left: readiness no longer shows that a *new binary* can load a sleeping world. One that could not would be found by its turn to wake, up to half a minute after a node with 1,667 copies has said that it is ready. We know of no such binary.

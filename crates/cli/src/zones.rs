@@ -1,10 +1,12 @@
 //! `reprise node zones`: whether all of a zone's nodes may restart at once.
 //!
-//! They may while the directory and every world keep a majority of their voters on ready nodes in other zones.
+//! They may while the directory and every world keep a majority of their voters on ready nodes in other zones, and
+//! would still do so if the moves that are under way ended first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use reprise_types::membership::MAX_SEATS;
 use serde_json::{Value, json};
 
 use crate::api::{Cluster, Request};
@@ -51,7 +53,7 @@ impl Zones {
             ensure!(
                 stopped.is_empty(),
                 "restarting all of `{zone}` would stop {}; wait for the other zones' nodes to be ready and for \
-                 the worlds to be spread, or restart one node at a time",
+                 the worlds to have moved, or restart one node at a time",
                 some_of(&stopped)
             );
         }
@@ -77,13 +79,13 @@ fn survey(nodes: &[Value], are_ready: &[bool], worlds: &[Value]) -> Vec<Value> {
         let others = zones.iter().filter(|it| it.0 != zone).flat_map(|it| it.1);
         let left = BTreeSet::from_iter(others.filter(|it| it.1).map(|it| it.0.as_str()));
         let would_stop = |world: &&Value| {
-            let voters = list(&world["voters"]);
-            voters
-                .iter()
-                .filter(|it| left.contains(&it.as_str()))
-                .count()
-                * 2
-                <= voters.len()
+            let (voters, joining) = (list(&world["voters"]), list(&world["joining"]));
+            let is_left = |it: &&Value| left.contains(&it.as_str());
+            let kept = voters.iter().filter(is_left).count();
+            // A joiner that finds no empty seat takes another's, and the list does not say whose.
+            let arriving = joining.iter().filter(|it| !is_left(it)).count();
+            let displaced = arriving.saturating_sub(MAX_SEATS.saturating_sub(voters.len()));
+            kept.saturating_sub(displaced) * 2 <= MAX_SEATS.min(voters.len() + arriving)
         };
         let stopped = [&directory].into_iter().chain(worlds).filter(would_stop);
         let stopped = Vec::from_iter(stopped.map(|it| &it["name"]));
@@ -104,9 +106,13 @@ mod tests {
 
     /// What each of the zones a, b and c would stop. They have two nodes each, and the first of each has the directory.
     fn stopped_by_zone(unready: &str, voters: &[&str]) -> Value {
+        stopped_while_joining(unready, voters, &[])
+    }
+
+    fn stopped_while_joining(unready: &str, voters: &[&str], joining: &[&str]) -> Value {
         let names = ["a1", "a2", "b1", "b2", "c1", "c2"];
         let node = |it: &str| json!({"name": it, "zone": it[..1], "directory": it.ends_with('1')});
-        let world = json!({"name": "vale", "voters": voters});
+        let world = json!({"name": "vale", "voters": voters, "joining": joining});
         let zones = survey(&names.map(node), &names.map(|it| it != unready), &[world]);
         zones.iter().map(|it| it["would_stop"].clone()).collect()
     }
@@ -131,5 +137,12 @@ mod tests {
             stopped_by_zone("c1", &spread),
             json!([[DIRECTORY], [DIRECTORY], []])
         );
+    }
+
+    #[test]
+    fn a_zone_may_not_restart_while_it_is_about_to_get_a_worlds_second_seat() {
+        let in_a = |voters| stopped_while_joining("a2", voters, &["a2"])[0].take();
+        assert_eq!(in_a(&["a1", "b2", "c2"]), json!(["vale"]));
+        assert_eq!(in_a(&["b2", "c2"]), json!([]));
     }
 }
