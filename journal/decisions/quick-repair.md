@@ -29,7 +29,7 @@ A world is *played* if its primary has measured any work, or if it is a template
 directory's own move changes no controller. A move that is under way ends first: to call it off for a zone that had only flickered would leave two voters for another grace period. `VotersShareAZone` rings after five minutes.
 
 **A new node gets a fair sample** (`plan/balance.rs`). Played worlds move first, but only while that also evens out the played worlds, and their weights. By the old rule, which was hidden by its slowness, the count of
-sleepers outweighed all work, so an empty node would have taken all of its zone's busiest worlds. A played world that is no match may go to a node with a third fewer played worlds once it is 30 s old, and need not rest.
+sleepers outweighed all work, so an empty node would have taken all of its zone's busiest worlds. A played world that is no match may go to a new node with a third fewer played worlds once it is 30 s old, and need not rest.
 
 **An empty node keeps to the same budget by itself** (`copy/rebuild.rs`, `host/rebuild_queue.rs`). It cannot tell which worlds are played, so their primaries say so, with one new message. A request also moves a copy ahead,
 and HTTP is passed on meanwhile. A copy gives up its place after two seconds and its rows' time, or half a second with no primary, so worlds that are stuck hold up no others.
@@ -108,3 +108,19 @@ A fresh snapshot for each joiner would remove the replay instead of spreading it
 - A copy that could lead, and whose pre-votes are ignored, still campaigns every 40 ms.
 - A sleeper's move still loads it on the joiner, and wakes its primary to vouch for the copy that left.
 - Nothing here was run on 36 nodes, or with an archive.
+
+## A second reading
+
+**A move to a nearly full disk could be repeated without a pause.** A joiner whose disk fills is given up, drops its copy, and so has room again. Parting a shared zone waits for no rest, and nor does a played world's move to a far emptier node, so the next plan
+ordered the same move, and filled the disk under that node's other worlds again. A node whose disk has been full within the settling time now gets only the copies that must move, and those last. This was shown in a test of plans, and not on a real disk.
+
+| Tried | Result |
+|---|---|
+| Two of three disks wiped beside 500 and 1,700 sleepers, and `recover --accept-loss` 3 s later | One run of the command brought back every world, in 30 s and 90 s |
+| Six nodes, half of the last release, with a new node and then an old one wiped | Each was ready within 4 s, and all 120 worlds answered |
+| 30 fresh seeds of each new scenario | None failed |
+| Reading the window, the back-off and the lending in sleep for a wait with no end | None found. A damaged piece wakes its lender, and a back-off is 2 s at most |
+
+**Played worlds moved again within seconds.** With few of them, a margin of a third is two worlds, so a move for weight made a node "far emptier", and the next needed no rest. In a fault test on an overloaded machine, eleven worlds
+moved 28 times in a minute, about a third of those without their rest, and the fleet was never seen at rest. That exception was meant for a fleet that has grown, and now holds only for moves to a node that joined within the settling time.
+A new fleet controller knows of no such node, so worlds then rest as they used to. That fault test was not run again, and weights that keep changing can still move each world once in each settling time.

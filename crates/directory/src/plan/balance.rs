@@ -100,7 +100,7 @@ impl Planner<'_> {
             let is_far_emptier = (there.burden.copies + 1) * 3 <= here.burden.copies * 2;
             here.gain(there, weight) > 0
                 && here.gain_by_weight(there, weight) >= 0
-                && (has_rested || is_far_emptier)
+                && (has_rested || is_far_emptier && self.survey.newcomers.contains(&to))
         };
         let judge = |(&to, there): (&NodeId, &Site)| {
             let gain = here.gain(there, weight);
@@ -109,11 +109,8 @@ impl Planner<'_> {
                 && among_played.is_none_or(|it| evens_played(it, to))
                 && placer.neighbours(there, &others) <= neighbours
                 && placer.strains(there, &others, MOST_PARTNERS) == 0;
-            let can_take = || {
-                self.is_open(to)
-                    && !there.is_too_full_for(weight)
-                    && self.headway(placement.world, to).is_none()
-            };
+            let can_take =
+                || self.is_welcoming(placement.world, to) && !there.is_too_full_for(weight);
             (is_better && can_take()).then_some((gain, to))
         };
         placer.nodes.iter().filter_map(judge).max()

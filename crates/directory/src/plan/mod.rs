@@ -30,8 +30,12 @@ pub struct Survey {
     pub lost: BTreeSet<NodeId>,
     /// The nodes whose disks have no room.
     pub full: BTreeSet<NodeId>,
+    /// Those that had none a short while ago.
+    pub lately_full: BTreeSet<NodeId>,
     /// The nodes that have been within reach for long enough to be made primary.
     pub steady: BTreeSet<NodeId>,
+    /// The nodes that have joined the fleet not long ago.
+    pub newcomers: BTreeSet<NodeId>,
     /// The nodes that have lately been short of time.
     pub struggling: BTreeSet<NodeId>,
     /// The worlds that have a primary which serves, or lacks only a new voter.
@@ -198,6 +202,14 @@ impl Planner<'_> {
     /// Whether a node may be given a copy, now or when it is less busy.
     fn is_open(&self, node: NodeId) -> bool {
         self.is_fit(node) && !self.must_empty(node)
+    }
+
+    /// Whether a node may be given a copy that could as well stay where it is. If its disk has filled, it may have room
+    /// again only because such a move was called off.
+    fn is_welcoming(&self, world: WorldId, node: NodeId) -> bool {
+        self.is_open(node)
+            && self.headway(world, node).is_none()
+            && !self.survey.lately_full.contains(&node)
     }
 
     /// Whether a node could hold a copy, even if it is draining.

@@ -91,9 +91,7 @@ impl Planner<'_> {
         let (placer, others) = (&self.placer, without(&placement.goal, Some(from)));
         let neighbours = |node| placer.neighbours(&placer.nodes[&node], &others);
         let to = self.refuge(placement, Some(from)).filter(|&to| {
-            neighbours(to) < neighbours(from)
-                && self.is_open(to)
-                && self.headway(placement.world, to).is_none()
+            neighbours(to) < neighbours(from) && self.is_welcoming(placement.world, to)
         })?;
         reached("directory: two voters in one zone are parted");
         Some(to)
@@ -171,6 +169,7 @@ impl Planner<'_> {
                 is_shunned,
                 risk,
                 !has_recovered,
+                self.survey.lately_full.contains(&node),
                 !self.budget.has_room(cargo, node),
                 score,
             )

@@ -564,6 +564,25 @@ fn voters_share_a_zone_in_peace_if_there_is_no_third_or_its_node_has_been_stuck(
 }
 
 #[test]
+fn a_move_that_has_filled_a_disk_is_not_ordered_again_as_soon_as_it_is_called_off() {
+    let mut fleet = Fleet::new(4, 3, 1);
+    let (small, world) = (NodeId(3), WorldId(1));
+    fleet.survey.headway.insert((world, small), Headway::Stuck);
+    fleet.settle();
+    fleet.survey.headway.clear();
+    assert!(fleet.plan().orders[0].goal.contains(&small));
+
+    (fleet.survey.full, fleet.survey.lately_full) = ([small].into(), [small].into());
+    fleet.settle();
+    fleet.survey.full.clear();
+    assert_eq!(fleet.plan().orders, []);
+
+    fleet.survey.lately_full.clear();
+    fleet.settle();
+    assert_eq!(directory::worlds_sharing_a_zone(fleet.tables()), 0);
+}
+
+#[test]
 fn a_new_node_gets_its_share_of_the_played_worlds_first_and_no_more_than_that() {
     let mut fleet = Fleet::new(6, 3, 900);
     (1..=90).for_each(|world| fleet.weigh(world, 0, 600_000 / (world + 9)));
@@ -597,7 +616,11 @@ fn played_worlds_fill_a_tripled_fleet_without_waiting_to_grow_old_or_to_rest() {
     (4..=9).for_each(|node| fleet.add_node(node));
     assert_eq!(fleet.plan().orders, []);
 
+    // Between old nodes, the played worlds' numbers differ whenever their weights have called for a move.
     fleet.survey.settling = games();
+    assert_eq!(fleet.plan().orders, []);
+
+    fleet.survey.newcomers = (4..=9).map(NodeId).collect();
     fleet.settle();
 
     let (least, most) = fleet.copies();

@@ -49,6 +49,10 @@ struct ControllerState {
     reported_at: BTreeMap<NodeId, Moment>,
     /// When each node last said that it was struggling.
     struggled_at: BTreeMap<NodeId, Moment>,
+    /// When each node's disk was last seen to be full, if that was not long ago.
+    full_at: BTreeMap<NodeId, Moment>,
+    /// When each node was first seen to be listed, unless that was before this controller's time.
+    joined_at: BTreeMap<NodeId, Option<Moment>>,
     /// When leads may next be handed over.
     hand_over_at: Moment,
     worlds: BTreeMap<WorldId, Reign>,
@@ -409,7 +413,11 @@ impl ControllerState {
             moves_per_node: tuning.moves_per_node,
             ..Survey::default()
         };
+        let first_seen = (!self.joined_at.is_empty()).then_some(now);
         for NodeRow { id, .. } in directory::nodes(host.directory.tables()) {
+            let joined_at = self.joined_at.entry(id).or_insert(first_seen);
+            let is_new = joined_at.is_some_and(|it| now < it + tuning.settling_time);
+            survey.newcomers.extend(is_new.then_some(id));
             survey.full.extend(host.is_disk_full(id).then_some(id));
             if let Some(since) = unfit_since(id, host) {
                 survey.absent.insert(id);
@@ -419,6 +427,9 @@ impl ControllerState {
                 survey.steady.extend(is_steady.then_some(id));
             }
         }
+        self.full_at.extend(survey.full.iter().map(|&it| (it, now)));
+        (self.full_at).retain(|_, at| now < *at + tuning.settling_time);
+        survey.lately_full.extend(self.full_at.keys());
         if now >= self.hand_over_at {
             self.hand_over_at = now + tuning.survey_interval;
         }
