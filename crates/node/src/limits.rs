@@ -377,7 +377,7 @@ pub(crate) const PATH_DRIFT_DIVISOR: u32 = 1000;
 /// The bounds on the time between two writes to a watcher, while the network is full.
 pub(crate) const LEAST_WRITE_SPACING: Duration = Duration::from_millis(50);
 pub(crate) const MAX_WRITE_SPACING: Duration = Duration::from_millis(500);
-/// It shrinks by one part in this many in each period that has no queue, and so by half in 2 s.
-pub(crate) const SPACING_DECAY_DIVISOR: u32 = 30;
+/// While there is no queue, it shrinks at the rate that would end it in this time, and so by half in 2 s.
+pub(crate) const SPACING_DECAY_TIME: Duration = Duration::from_secs(3);
 /// Writes to a peer are spaced by one part in this many of that. A call waits for up to four of them.
 pub(crate) const PEER_SPACING_DIVISOR: u32 = 40;

@@ -10,9 +10,7 @@ use reprise_actor::{Response, Tuning};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{
-    LEAST_WRITE_SPACING, MAX_WRITE_SPACING, PINGS_PER_PERIOD, SPACING_DECAY_DIVISOR,
-};
+use crate::limits::{LEAST_WRITE_SPACING, MAX_WRITE_SPACING, PINGS_PER_PERIOD, SPACING_DECAY_TIME};
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -30,12 +28,14 @@ impl Congestion {
             self.least_queue = Some(least);
             return false;
         }
-        self.step_at = now + tuning.ping_interval * PINGS_PER_PERIOD;
+        let period = tuning.ping_interval * PINGS_PER_PERIOD;
+        self.step_at = now + period;
         let spacing = if least > tuning.lag_for(Response::SpaceWrites) {
             reached("node: a full network spaces writes out");
             (self.spacing * 3 / 2).clamp(LEAST_WRITE_SPACING, MAX_WRITE_SPACING)
         } else {
-            let less = self.spacing - self.spacing / SPACING_DECAY_DIVISOR;
+            let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
+            let less = self.spacing - self.spacing / periods as u32;
             less * u32::from(less >= LEAST_WRITE_SPACING / 2)
         };
         std::mem::replace(&mut self.spacing, spacing) != spacing
@@ -78,6 +78,25 @@ mod tests {
             used > 0.6 && longest.as_millis() < 100,
             "{used} {longest:?}"
         );
+    }
+
+    #[test]
+    fn the_longest_spacing_ends_in_ten_seconds_however_seldom_nodes_ping() {
+        for ping_interval in [20, 54, 100].map(Duration::from_millis) {
+            let tuning = Tuning {
+                ping_interval,
+                ..Tuning::default()
+            };
+            let mut congestion = Congestion {
+                spacing: MAX_WRITE_SPACING,
+                ..Congestion::default()
+            };
+            let times = (0..).map(|turn| ping_interval * turn);
+            for time in times.take_while(|it| it.as_secs() < 10) {
+                congestion.review(Duration::ZERO, &tuning, Moment(0) + time);
+            }
+            assert_eq!(congestion.spacing(), Duration::ZERO, "{ping_interval:?}");
+        }
     }
 
     #[test]

@@ -47,6 +47,28 @@ impl Simulation {
         self.finish()
     }
 
+    /// A voter that has no players is squeezed before it can invite any, and pings are as seldom as in any storm. It
+    /// must find that it has room again in good time.
+    pub(super) fn empty_voter_is_squeezed(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.ping_interval, tuning.peer_timeout) = (ms(100), ms(800));
+        (tuning.spare_players, tuning.gathered_players) = (1, 0);
+        let world = self.play()?;
+        let [.., voter] = self.cast(world);
+        self.switch_off(voter);
+        self.run_for(ms(3000))?;
+        self.switch_on(voter)?;
+        self.run_for(ms(2000))?;
+        let cap = Cap {
+            packets_per_s: 12,
+            queue: ms(600),
+            until: self.now() + ms(5000),
+        };
+        self.network.cap(voter, cap);
+        self.run_for(ms(5000))?;
+        self.finish()
+    }
+
     /// No node hears another for a second. No link goes down, and the players are told and kept.
     pub(super) fn every_link_stalls(&mut self) -> Checked {
         let world = self.play()?;
