@@ -59,6 +59,8 @@ pub(crate) struct Settings {
     pub(crate) weather: Weather,
     pub(crate) segment_bytes: u64,
     pub(crate) tuning: Tuning,
+    /// A node that has the express path's switch the other way than the rest.
+    pub(crate) odd_node: Option<NodeId>,
 }
 
 impl Settings {
@@ -68,7 +70,7 @@ impl Settings {
         let founders = *dice.weighted(&[(3, 12), (1, 3), (2, 1)]);
         let voters = *dice.weighted(&[(3, 12), (4, 3), (5, 3), (6, 1), (7, 1)]);
         let voting_nodes = voters + (3 - founders);
-        Self {
+        let settings = Self {
             nodes: voting_nodes + dice.weighted(&[(0, 8), (1, 3), (2, 1)]),
             founders,
             voting_nodes,
@@ -93,6 +95,13 @@ impl Settings {
             segment_bytes: dice.magnitude(2 << 10..=1 << 20),
             tuning: draw_tuning(weather.delay, dice),
             view_actors: dice.within(1..=3),
+            odd_node: None,
+        };
+        // One seed in four has one.
+        let odd_node = FOUNDERS.get(settings.segment_bytes as usize % 12).copied();
+        Self {
+            odd_node,
+            ..settings
         }
     }
 
@@ -125,6 +134,7 @@ impl Settings {
                 settling_time: Duration::ZERO,
                 ..Tuning::default()
             },
+            odd_node: None,
         }
     }
 
@@ -196,7 +206,10 @@ impl Settings {
             view_actors: self.view_actors.min(self.gateways),
             archiving: None,
             allowed_http: Vec::from_iter(crate::caravans::SHOP.parse()),
-            tuning: self.tuning.clone(),
+            tuning: Tuning {
+                uses_express_path: self.tuning.uses_express_path != (self.odd_node == Some(node)),
+                ..self.tuning.clone()
+            },
         }
     }
 }

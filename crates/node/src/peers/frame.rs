@@ -84,3 +84,96 @@ impl Peers {
         self.send(peer, Body::Frame(frame), effects);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_actor::{Now, Tuning};
+    use reprise_types::membership::{EntryId, Growth};
+    use reprise_types::{Epoch, LogIndex, Moment, Timestamp, wire};
+    use reprise_wal::Entry;
+
+    use super::*;
+    use crate::limits::CHUNKING_THRESHOLD_BYTES;
+    use crate::peers::Link;
+    use crate::peers::message::Envelope;
+
+    const PEER: NodeId = NodeId(2);
+    const WORLDS: [WorldId; 2] = [WorldId(1), WorldId(2)];
+
+    fn linked() -> Peers {
+        let (steady, wall) = (Moment(0), Timestamp(0));
+        let process = crate::fixture::rig::process(Tuning::default(), Now { steady, wall });
+        let mut peers = Peers::new(process, Vec::new(), steady);
+        peers.links.insert(PEER, Link::default());
+        peers
+    }
+
+    fn entries(bytes: usize) -> Vec<Entry> {
+        vec![Entry::sealed(Epoch(1), &vec![0; bytes])]
+    }
+
+    /// Only a group can make one, so it is read as it would come from a peer.
+    fn append(bytes: usize) -> Item {
+        let heading = (0_u32, 1_u64, Epoch(1), None::<Growth>);
+        let item = (heading, LogIndex(1), LogIndex(1), Some(entries(bytes)));
+        wire::decode(&wire::encode(&item)).unwrap()
+    }
+
+    /// The size of each message, and how many items it has.
+    fn sent(effects: &[Effect]) -> Vec<(usize, usize)> {
+        let measure = |effect: &Effect| {
+            let Effect::SendPeer(_, bytes) = effect else {
+                panic!("only messages are sent");
+            };
+            match wire::decode::<Envelope>(bytes).unwrap().body {
+                Body::Frame(frame) => (bytes.len(), frame.items.len()),
+                _ => (bytes.len(), 0),
+            }
+        };
+        effects.iter().map(measure).collect()
+    }
+
+    fn item_counts(effects: &[Effect]) -> Vec<usize> {
+        sent(effects).into_iter().map(|it| it.1).collect()
+    }
+
+    /// After a primary's word that it has stepped down, its item would make the replica believe in it again.
+    #[test]
+    fn only_another_worlds_message_overtakes_an_item() {
+        let (mut peers, mut effects) = (linked(), Vec::new());
+        peers.send_item(PEER, WORLDS[1], append(10), &mut effects);
+        for world in WORLDS {
+            peers.send(PEER, Body::World(world, Message::Slow), &mut effects);
+        }
+        peers.send_frames(&mut effects);
+
+        assert_eq!(item_counts(&effects), [0, 1, 0]);
+    }
+
+    #[test]
+    fn only_another_worlds_item_overtakes_a_message_that_is_cut_into_parts() {
+        let (mut peers, mut effects) = (linked(), Vec::new());
+        let (after, entries) = (EntryId::default(), entries(CHUNKING_THRESHOLD_BYTES));
+        let large = Body::World(WORLDS[0], Message::FetchedEntries { after, entries });
+        peers.send(PEER, large, &mut effects);
+        for world in WORLDS {
+            peers.send_item(PEER, world, append(10), &mut effects);
+        }
+        peers.send_frames(&mut effects);
+
+        assert_eq!(item_counts(&effects), [1]);
+    }
+
+    #[test]
+    fn no_frame_is_larger_than_a_part() {
+        for bytes in [0, 100, 8 << 10] {
+            let (mut peers, mut effects) = (linked(), Vec::new());
+            (0..2000)
+                .for_each(|it| peers.send_item(PEER, WorldId(it), append(bytes), &mut effects));
+            peers.send_frames(&mut effects);
+
+            assert!(sent(&effects).iter().all(|it| it.0 <= PART_BYTES));
+            assert_eq!(item_counts(&effects).iter().sum::<usize>(), 2000);
+        }
+    }
+}

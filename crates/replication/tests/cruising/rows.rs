@@ -142,3 +142,30 @@ fn no_copy_has_a_row_while_its_log_holds_a_change_that_it_has_not_applied() {
 
     assert!("abc".chars().all(|it| cluster[it].group.row().is_none()));
 }
+
+/// The primary's log may have been cut back and written again since, so the index may now be another entry's.
+#[test]
+fn a_row_counts_no_acknowledgement_from_its_primarys_earlier_epoch() {
+    let mut cluster = cruising("abc");
+    let (item, a) = (item_for_b(&mut cluster, "ore"), cluster['a'].node.life);
+    cluster['b'].receive_item(a, item);
+    cluster['b'].take_turn();
+    let (_, early) = cluster['b'].node.items.pop_last().unwrap();
+    for (from, to) in [('a', 'b'), ('b', 'a')] {
+        cluster.commit(&format!("{from}'s last"));
+        (0..20).for_each(|_| cluster.step());
+        let primary = &mut cluster[from];
+        primary.group.transfer(Some(node(to)), &mut primary.node);
+        cluster.run_until(|it| it[to].group.is_primary());
+    }
+    cluster.commit("coal");
+    (0..20).for_each(|_| cluster.step());
+    let item = item_for_b(&mut cluster, "iron");
+    cluster['b'].receive_item(a, item);
+    cluster['b'].take_turn();
+    let (_, late) = cluster['b'].node.items.pop_last().unwrap();
+
+    let b = cluster['b'].node.life;
+    assert!(fits(&mut cluster, 'a', b, &late));
+    assert!(!fits(&mut cluster, 'a', b, &early));
+}
