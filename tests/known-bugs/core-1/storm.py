@@ -275,6 +275,12 @@ class Player:
             self.takes_hashes = True
         elif kind == 11:
             self.kept = it.many(it.uint), it.uint()
+        elif kind == 12:
+            self.takes_hashes, _, _, _ = True, it.uint(), it.uint(), it.uint()
+        elif kind == 14:
+            it.uint()
+        elif kind == 15:
+            it.uint(), it.many(it.uint)
         else:
             assert kind == 5, kind
 
