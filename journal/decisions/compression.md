@@ -81,3 +81,18 @@ The rate changes nothing there, so this is what slots do by themselves: 60% fewe
   Rows of random bytes grow by a few percent, and by a sixth when their shape is new.
 - **A view with over 249 busy shapes, or long keys, thrashes.** It then saves only the zeros. Lanternfall's 49 queries use about 200.
 - Frames of over 128 KiB go plain, and so do those with a large change that is shared. So a crowd's large rounds and a large first view gain nothing.
+
+## A second reading
+
+Round trips and damaged frames held for 1,000 fresh cases each. By reading, a context belongs to one connection, and only operations enter it.
+
+**Nothing bounded the time that one client could make it take.** A client may hold 1,024 queries that match one row, and every operation then misses the slots and searches both lists of tags.
+These are the best of 15 runs of a loop round the compressor alone, on a loaded machine. Copying an operation to an outbox took 4 to 7 ns there.
+
+| ns for an operation | 49 queries | 200 | 1,024 | 200, with new long keys |
+|---|--:|--:|--:|--:|
+| As built | 26 | 40 | 399 | 277 |
+| Tags searched 32 at a time | 34 | 31 | 92 | 193 |
+
+So by arithmetic one guest who reads 5 MB a second could take a fifth of a gateway. A quicker search only lowers the factor, and was not kept.
+A connection now has 250 kB compressed in a second, which is 25 times a busy world's player, and its other frames go plain. That is about a hundredth of a core, or two with the smallest operations.

@@ -10,7 +10,6 @@ use reprise_limits::Principal;
 use reprise_query::{EventDelivery, merge_delta};
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
-use reprise_types::protocol::compression::Compressor;
 use reprise_types::protocol::{ClientMessage, NEWEST_MINOR, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
@@ -29,13 +28,14 @@ use super::signatures::Informed;
 use super::unsent::{FrameSize, Unsent};
 use super::view::View;
 use super::world_route::Parting;
+use crate::compression::Compression;
 use crate::limits::MAX_DETACH_TRIES;
 
 pub(super) struct Connection {
     pub outbox: Outbox,
     pub flow: FlowControl,
-    /// Once its client has asked for one.
-    pub compressor: Option<Box<Compressor>>,
+    /// Once its client has asked for it.
+    pub compression: Option<Box<Compression>>,
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,
@@ -134,7 +134,7 @@ impl Gateway {
         self.connections.insert(Connection {
             outbox: Outbox::default(),
             flow: FlowControl::default(),
-            compressor: None,
+            compression: None,
             id,
             ticket,
             stage,
@@ -177,7 +177,7 @@ impl Gateway {
             (ClientMessage::Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
             (ClientMessage::Probe { number }, _) if has_greeted => self.on_probe(slot, number),
             (ClientMessage::Compress, _) if has_greeted => {
-                self.connections[slot].compressor.get_or_insert_default();
+                self.connections[slot].compression.get_or_insert_default();
             }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
@@ -380,7 +380,7 @@ impl Gateway {
         let Connection {
             outbox,
             flow,
-            compressor,
+            compression,
             id,
             ..
         } = &mut self.connections[slot];
@@ -388,10 +388,9 @@ impl Gateway {
             // A slow reader falls behind by what it has to apply, however few bytes that took.
             let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
             // What many clients share is too large to be compressed for each.
-            if let Some((compressor, plain)) = compressor.as_mut().zip(frame.as_slice())
-                && let Some(compressed) = compressor.compress(plain)
+            if let Some((compression, plain)) = compression.as_mut().zip(frame.as_slice())
+                && let Some(compressed) = compression.compress(plain, self.now)
             {
-                reached("node: a frame is compressed");
                 frame = compressed.into();
             }
             let (bytes, shared) = (frame.len(), frame.shared_len());

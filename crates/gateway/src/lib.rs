@@ -8,6 +8,7 @@ mod cadence;
 mod calls;
 mod client_drain;
 mod closed_worlds;
+mod compression;
 mod connection;
 mod cut_off;
 mod events;

@@ -77,6 +77,11 @@ pub(crate) const PREFETCHED_COPIES: usize = 32;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 
+/// A connection may have one byte compressed in each such time, which is 250 kB a second...
+pub(crate) const COMPRESSION_PER_BYTE: Duration = Duration::from_micros(4);
+/// ...and may run this far ahead.
+pub(crate) const COMPRESSION_BURST: Duration = Duration::from_secs(1);
+
 /// How often a stream of changes is written to a client, unless its module declares `updates_per_s`.
 pub(crate) const USUAL_UPDATES_PER_S: u32 = 30;
 /// A tick may come early by one part in this many of that interval, and still follow a quiet gap.

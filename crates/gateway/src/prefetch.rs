@@ -14,9 +14,9 @@ use crate::limits::UNHURRIED_WRITES_PER_POLL;
 impl Connection {
     fn prefetch_parts(&self) {
         self.outbox.prefetch_contents();
-        self.compressor
+        self.compression
             .as_deref()
-            .inspect(|&it| prefetch(it.hottest()));
+            .inspect(|&it| prefetch(it.compressor.hottest()));
         if let Stage::Playing(player) = &self.stage {
             prefetch(&**player);
         }
