@@ -92,3 +92,18 @@ With two more slices beside it, the same size collapsed. No search has been run 
 - That a node's time would fall by as much as its entries. They fell by two fifths, and the time by an eighth.
 - That the cost of entries was the largest thing left in this part. Shedding was larger, and was found only because a switch for the shards' bounds was there.
 - That a benchmark could let twelve worlds' players in at once. The nodes collapsed on the arrivals, at a size whose play was never measured.
+
+## A second reading
+
+Nothing broke. One node of this build led three worlds beside two nodes of f116f0ee, all batching, with about 20 calls a second in each, and was killed once. It was also run as their replica.
+No timer fired early or twice, none was lost, and no copy differed. Both builds' `verify` replayed its folder to the same hashes. These are of one run of a debug build, on a loaded machine.
+
+| A world's timers | Fired | Late by, ms: p50; p99 | The same under f116f0ee |
+|---|--:|---|---|
+| Set 0.7 to 1 s ahead | 873 | 20; 43 | 1.1; 11 |
+| The same, beside one that repeats every 33 ms | 2,401 | 2.0; 9.4 | 1.1; 14 |
+| Set 0 to 50 ms ahead, beside some that breed | 662 | 1.1; 9.8 | 1.1; 14 |
+
+`misstep_while_checks_wait_for_company` held for 40 fresh seeds. A poison tick beside calls was only read: it is the first input of its entry, so the calls behind it have not run, as when they had an entry of their own.
+
+A call usually takes a timer that is due along, ahead of it. One that leaves the scheduler's queue, or goes with a check whose time is up, does not. So a call can run up to 40 ms after a timer was due, and before it.

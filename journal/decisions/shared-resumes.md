@@ -38,3 +38,8 @@ and its part of the indexes, which is under 0.2 ms. One that resumes alone saves
 - Rounds grow only while jobs are busy. So sharing helps most when it is needed most, and little in a world of eight players on an idle node.
 - A segment's index covers all of it, even the changes from before anyone left.
 - The view actor opens 49 feeds for each player, and the gateway plans them. Neither is in these figures.
+
+## A second reading
+
+Nothing broke. A feed is one planned query with its viewer's rule folded in, so only players with the same rows share an answer. The table lasts for one round, whose feeds are all open when it begins, so a feed's id means one query.
+An event's stamp is its position, and so events that different players' searches found still merge in order. The generated test of sharing, which has joins and rules, held for seeds 5000 to 5999.

@@ -45,3 +45,10 @@ So watchers pay 15 ms at the median, which is one frame. A game that wants it ba
 
 - A paced lane keeps its own 25 rounds a second, and ignores a lower rate.
 - A tick whose changes reach a gateway in two batches has the second wait for the rate.
+
+## A second reading
+
+Nothing broke. A reply is still written behind the changes in its outbox, and no later change puts off a write that is scheduled.
+`update_rate` now publishes a declaration over a live world on a real node, and checks the number of updates and that no reply overtakes one.
+
+Found by reading, and left: a write that a reply has taken along stays in the schedule until its time, and counts as load. So a world with a very low rate and many calls can raise its neighbours' delay, as far as `--write-delay-ms`.

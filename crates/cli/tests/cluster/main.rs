@@ -110,6 +110,7 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
+mod update_rate;
 mod upgrades;
 mod users_files;
 mod verify;

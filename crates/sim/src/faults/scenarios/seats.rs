@@ -240,6 +240,24 @@ mod tests {
         play_unlisted(script, 3);
     }
 
+    /// The others saw the life that drew the id, though they hear it from a later one.
+    #[test]
+    fn a_cluster_begins_although_the_first_founder_dies_with_its_news_and_is_then_wiped() {
+        let script = |it: &mut Simulation| {
+            let [first, second, third] = FOUNDERS;
+            let another_has_heard =
+                |it: &Simulation| it.founding_of(second).or(it.founding_of(third)).is_some();
+            it.start_newcomers()?;
+            it.until("the order", |it| it.founding_of(first).is_some())?;
+            it.reboot(first, ms(200));
+            it.until("another to hear of it", another_has_heard)?;
+            it.harm_regardless(Fault::Wipe, first);
+            it.play()?;
+            it.finish()
+        };
+        play_unlisted(script, 3);
+    }
+
     /// What is left of B203: the founders cannot tell this from a cluster whose disks have all been lost.
     #[test]
     #[should_panic(expected = "is not enough for a game")]
