@@ -98,8 +98,8 @@ The log's thread is not the bound yet. It takes 17 µs an action to make its fra
 | `row-skips-a-gap` | Promise 2 | 3 |
 | `row-outlives-its-cruise` | The assertion in the fold | 3 |
 
-Eight seeds in nine have it on. Of 1,880 fresh seeds after the fix below, one failed, in the spreading of players: 20 s after the storm a world's voters had 2, 1 and 0. Its cause was not found, and it has not been shown to be apart from this path.
-The fault test broke no promise in one run of 75 s. A cluster that has the switch off on only some nodes has not been tried, and nor has one with real nodes of the last release.
+Eight seeds in nine have it on. Of 1,880 fresh seeds after the fix below, one failed, in the spreading of players: 20 s after the storm a world's voters had 2, 1 and 0. It had the path off, and [its cause](#a-second-reading) is mended.
+The fault test broke no promise in one run of 75 s.
 
 All of replication's scenarios that play whole clusters passed with the path on. `tests/cruising` keeps five files of them, and has nine of its own.
 
@@ -111,3 +111,23 @@ All of replication's scenarios that play whole clusters passed with the path on.
   A row beside an unapplied configuration does harm only with damage to the log as well, so a scenario checks that condition directly.
 - **A step that looks free is not.** Finding the log's last entry alone took 4 µs an action, since it is three pointers away and a pass begins with a cold cache.
   So the log keeps its end beside its base. And each review had the crate copy every newly committed entry into a `Ready`, only to look for configurations. The log now knows where its last one is.
+
+## A second reading
+
+**No fault was found in the path.** Each step was argued again beside Raft: flush tokens across a truncation, a snapshot and a new epoch; a campaign with a row's entries unflushed; forgetting a peer; notes; full disks; and the count of uncommitted bytes.
+Only `Copies` reaches a copy, so no event or read can miss a fold. A primary's row and its streams name only seated lives, so no stand-in or unseated heir is counted. One delay is possible: a primary's flush wakes no one for a lagging voter's acknowledgement, which then waits for the next review or heartbeat.
+
+| Tried | Result |
+|---|---|
+| The fault test for 200 s, with the switch drawn afresh at each of 45 starts | No promise broken |
+| The same with `--fleet --matches`, on a machine with eight tasks for each core | Nothing lost, but copies did not stop moving within 30 s, and three clients never had all their calls answered at once |
+| That seed on eight free cores for 60 s, with the switch off, and mixed | No promise broken in either |
+| `rolling.py` from f116f0ee, with one node going back, and then faults | Nothing lost in two runs. On the full machine 41 calls were refused as overloaded, and on free cores none |
+| 600 fresh storms, a quarter with one node's switch the other way | One failed, in the client: told of only one copy, it asks no other node for as long as that one refuses |
+| `vote-before-the-fold` and `row-trusts-an-earlier-life`, after the changes that landed beside this one | Each caught by its first seed |
+
+**The seed that failed `spread`** pinged every 54 ms. A full network's spacing shrank by a thirtieth in each five pings, so it could outlast a squeeze by 24 s, and its node invited no one meanwhile. It now shrinks by the clock, which changes nothing at the shipped 20 ms.
+That seed has been reshuffled since, so `empty_voter_is_squeezed` shows it: three seeds of four failed before, and none after. A wrong guess was that quiet copies would also need waking when the spacing ends. No run needed that, so it was left out.
+
+**The simulator is blind to the three planted bugs that were taken out**, and each now has a direct test. A row that takes any epoch is harmful after all, since it would count an acknowledgement from its primary's earlier epoch, for an entry that may have been replaced. Only the links' order keeps that from arriving.
+An item that overtakes a resignation would make a replica believe in its primary again. `peers/frame.rs` tests both orders, and the size of a frame.
