@@ -123,4 +123,4 @@ ordered the same move, and filled the disk under that node's other worlds again.
 
 **Played worlds moved again within seconds.** With few of them, a margin of a third is two worlds, so a move for weight made a node "far emptier", and the next needed no rest. In a fault test on an overloaded machine, eleven worlds
 moved 28 times in a minute, about a third of those without their rest, and the fleet was never seen at rest. That exception was meant for a fleet that has grown, and now holds only for moves to a node that joined within the settling time.
-A new fleet controller knows of no such node, so worlds then rest as they used to. That fault test was not run again, and weights that keep changing can still move each world once in each settling time.
+A new fleet controller knows of no such node, so worlds then rest as they used to. The same seed then passed, in one run of 40 s at a far lower load, which proves little. Weights that keep changing can still move each world once in each settling time.
