@@ -123,7 +123,7 @@ Only `Copies` reaches a copy, so no event or read can miss a fold. A primary's r
 | The same with `--fleet --matches`, on a machine with eight tasks for each core | Nothing lost, but copies did not stop moving within 30 s, and three clients never had all their calls answered at once |
 | That seed on eight free cores for 60 s, with the switch off, and mixed | No promise broken in either |
 | `rolling.py` from f116f0ee, with one node going back, and then faults | Nothing lost in two runs. On the full machine 41 calls were refused as overloaded, and on free cores none |
-| 600 fresh storms, a quarter with one node's switch the other way | One failed, in the client: told of only one copy, it asks no other node for as long as that one refuses |
+| 1,100 fresh storms, a quarter with one node's switch the other way | No loss or wrong answer. Three missed the bound on liveness. In one, a client that knew of only one copy asked no other node while that one refused. In one, with the path off, a client took 12 s to find a world that had grown and lost its founder. In one the directory, which never cruises, had no first primary |
 | `vote-before-the-fold` and `row-trusts-an-earlier-life`, after the changes that landed beside this one | Each caught by its first seed |
 
 **The seed that failed `spread`** pinged every 54 ms. A full network's spacing shrank by a thirtieth in each five pings, so it could outlast a squeeze by 24 s, and its node invited no one meanwhile. It now shrinks by the clock, which changes nothing at the shipped 20 ms.
