@@ -45,7 +45,7 @@ Disks, memory and the directory were not the limit.
 - **One generator counted 4,668, and one duplicated action.** One call whose outcome the client reports as unknown, and which ran, would give just that, since the model cannot follow a world after it. But unknown outcomes were not listed, so this is a guess. A call that was reported as refused, and ran, would look the same.
 - **26 were counted as lost.** That count includes crossings that were not seen to arrive within 180 s, or whose outcome was unknown, and 77% of crossings missed. The two kinds were not kept apart.
 
-The harness now lists unknown outcomes, failed crossings and each difference from the model, and counts the checks that could not be made.
+The harness now lists unknown outcomes, failed crossings and each difference from the model, and counts the checks that could not be made. [A later check](promise-check-with-the-express-path.md) tried to reproduce the duplicate, and could not.
 
 ### Mistakes in the method
 
