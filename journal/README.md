@@ -24,7 +24,10 @@ These describe the present design, unless they are listed as replaced.
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md), [analysts' tools](decisions/analysts.md), [typed arguments](decisions/typed-arguments.md) |
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Right answers | [Restores go by a record](decisions/restores-by-record.md), [what a world hears](decisions/what-a-world-hears.md), [the planner](decisions/restore-planner.md), [the command](decisions/restore-command.md), [unsent log](decisions/unsent-log-belongs-to-the-node.md), [time in doubt](decisions/time-in-doubt.md), [keys in doubt](decisions/keys-in-doubt.md), [steady time](decisions/steady-time.md), [retired names](decisions/retired-names.md), [exports](decisions/exports-say-so.md), [events in order](decisions/events-in-order.md), [minor version 3](decisions/protocol-minor-3.md) |
-| A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md) |
+| A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md), [quick repair](decisions/quick-repair.md), [what a match costs](decisions/what-a-match-costs.md), [operating many worlds](decisions/operating-many-worlds.md) |
+| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md) |
+| More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), and a design for [a replicator for each shard](decisions/replicator-for-each-shard.md) |
+| Any query, live | [Probes](decisions/probes.md), [queries at a rate](decisions/queries-at-a-rate.md) |
 | Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
@@ -48,7 +51,7 @@ Measurements and checks, each of its own day.
 | Checks at 38b04800 and after | [The core](runs/outside-check-of-the-core-at-38b04800.md), [clients and access](runs/outside-check-of-clients-and-access-at-38b04800.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-38b04800.md). Then the fixes to [spools, clocks and clients](runs/outside-check-of-spools-clocks-and-clients-at-8c3baee4.md), and [to restores](runs/outside-check-of-the-latest-fixes-at-aa8f46cd.md). [Fresh seeds](runs/seeds-from-930000000.md), [tests that failed by chance](runs/tests-that-failed-by-chance.md) |
 | Checks at b27bd50b and after | [The core](runs/outside-check-of-the-core-at-b27bd50b.md), [clients](runs/outside-check-of-clients-at-b27bd50b.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-b27bd50b.md) and [fresh seeds](runs/seeds-from-940000000.md). Then the fixes to [restores](runs/outside-check-of-restores-at-b08c5a47.md), [nodes](runs/outside-check-of-the-nodes-fixes-at-b08c5a47.md) and [clients and files](runs/outside-check-of-client-and-file-fixes-at-b08c5a47.md). Then [the core](runs/outside-check-of-the-core-at-dae2a5ad.md) and [sleep and restores](runs/outside-check-of-sleep-and-restores-at-dae2a5ad.md) |
 | Checks at dae2a5ad and after | [The core and matches](runs/outside-check-of-the-core-and-matches-at-dae2a5ad.md), [clients](runs/outside-check-of-clients-at-dae2a5ad.md), [restores and upgrades](runs/outside-check-of-restores-and-upgrades-at-dae2a5ad.md). Then the fixes to [SQL, files and clients](runs/outside-check-of-the-last-fixes-at-cee77f68.md) and to [the archive](runs/outside-check-of-the-archive-fixes-at-2f337d4a.md), and the later ones to [matches and clients](runs/outside-check-of-match-and-client-fixes-at-d514e858.md) and [restores](runs/outside-check-of-restore-fixes-at-d514e858.md), [the core and restores after the last fix](runs/outside-check-of-the-core-and-restores-at-293a6d30.md) |
-| The launch night at full size | [Where the time goes](runs/where-the-time-goes.md) |
+| The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |

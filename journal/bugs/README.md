@@ -775,6 +775,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B6001](clients/B6001-console-loses-track-of-a-write.md) | The console lost track of a write that waited, and could run it twice |
 | [B6002](clients/B6002-commands-hide-their-doubt.md) | Most commands did not say that a write may have run |
 | [RP3](clients/RP3-events-out-of-order.md) | Events of different queries came out of order, and some came twice |
+| [RP4](clients/RP4-match-behind-a-proxy.md) | Behind a proxy, a match could not be entered |
+| [RP5](clients/RP5-restart-behind-nginx.md) | A rolling restart behind the manual's nginx failed calls for ten seconds |
+| [RP6](clients/RP6-dead-address.md) | The Rust client never got past a name's dead address |
+| [RP7](clients/RP7-view-too-large-to-refresh.md) | A view that was accepted could not be loaded again |
+| [RP8](clients/RP8-json-header.md) | A page could not post JSON with its usual header |
 | [B6003](clients/B6003-bad-change-sends-a-client-away.md) | A client left its node, and blamed a query that the game had got wrong |
 
 ## Abuse and overload
