@@ -10,7 +10,7 @@ mod seam;
 pub mod sectors;
 
 pub use deleted::{Deleted, DeletedRun};
-pub use log::{Flaw, Log, LogError, LogOptions, OpenError, PADDING, Scrub};
+pub use log::{Flaw, Log, LogError, LogOptions, OpenError, PADDING, Scrub, is_segment};
 pub use record::{Archived, Asleep, KeptNote, Recovered, Run, WorldLog};
 pub use record::{
     CORRUPT_ENTRY, Damage, Entry, HardState, Owner, Record, RecordBody, RecoveryReason,

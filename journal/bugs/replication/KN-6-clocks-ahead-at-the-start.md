@@ -47,4 +47,6 @@ Worlds then refuse with a message that names `reprise node accept-clocks`, until
 **Tests.** The scenario `outage_of_two_days`, seen to fail with the planted bug `trust-any-outage`; `clocks::after_a_reboot_a_clock_that_is_days_ahead_…`, which never got its refusal with the same bug; `clocks::cluster_up_takes_an_outage_of_days_on_trust`; and two in `peers/calendar.rs`.
 The scenario `outage_of_a_day` is now a minute short of one.
 
-**What is left.** A node with no note takes any outage on trust, and confirms its peers: one on an empty disk, or at its first start after an upgrade. So does every node that `cluster up` starts.
+A folder with no note, as at its first start after an upgrade, goes by when its log's files were last written. `a_folder_with_no_note_goes_by_its_log` tests that. A cluster that was idle for a day, and is then upgraded and rebooted all at once, therefore needs the command too.
+
+**What is left.** A node on an empty disk takes any outage on trust, and confirms its peers. To stop that, its pings would have to say that it has no evidence. Every node that `cluster up` starts takes any outage on trust too.

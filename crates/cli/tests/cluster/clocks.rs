@@ -33,6 +33,20 @@ pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
 fn forget_the_time(stage: &Stage, node: usize) {
     forget_the_leads(stage, node);
     _ = std::fs::remove_file(stage.data(node).join("last-time"));
+    // With no note it would go by the times of its log's files.
+    let far_ahead = std::time::SystemTime::now() + std::time::Duration::from_hours(24 * 365 * 100);
+    for file in std::fs::read_dir(stage.data(node)).unwrap().flatten() {
+        if file
+            .file_name()
+            .to_str()
+            .is_some_and(reprise_wal::is_segment)
+        {
+            File::open(file.path())
+                .unwrap()
+                .set_modified(far_ahead)
+                .unwrap();
+        }
+    }
 }
 
 /// An ended node loses what a reboot would take.

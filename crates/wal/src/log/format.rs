@@ -32,6 +32,11 @@ pub(super) fn segment_name(number: u64) -> String {
     format!("log-{number:010}")
 }
 
+/// Whether a file of this name is part of a log.
+pub fn is_segment(name: &str) -> bool {
+    segment_number(name).is_some()
+}
+
 pub(super) fn segment_number(name: &str) -> Option<u64> {
     let number = name.strip_prefix("log-")?.parse().ok()?;
     (segment_name(number) == name && number < MAX_NUMBER).then_some(number)

@@ -5,9 +5,11 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use reprise_os::fs::{FileExt, HeldFolder, OpenOptionsExt};
 use reprise_types::Timestamp;
+use reprise_wal::is_segment;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::CrumbFiles;
@@ -15,8 +17,20 @@ use crate::limits::{LAST_TIME_TOLERANCE, LEADS_INTERVAL};
 
 const NAME: &str = "last-time";
 
-/// There is none if the file is missing or damaged.
+/// A folder with no note, or a damaged one, goes by when its log was last written. That may be too early, which
+/// makes an outage seem longer, and is safe. An empty folder has neither.
 pub(super) fn read(data: &Path) -> Option<Timestamp> {
+    read_note(data).or_else(|| last_logged(data))
+}
+
+fn last_logged(data: &Path) -> Option<Timestamp> {
+    let files = fs::read_dir(data).ok()?.flatten();
+    let segments = files.filter(|it| it.file_name().to_str().is_some_and(is_segment));
+    let times = segments.filter_map(|it| it.metadata().ok()?.modified().ok());
+    Some(Timestamp(0) + times.max()?.duration_since(UNIX_EPOCH).ok()?)
+}
+
+fn read_note(data: &Path) -> Option<Timestamp> {
     let bytes = fs::read(data.join(NAME)).ok()?;
     let time = Timestamp(i64::from_le_bytes(*bytes.first_chunk()?));
     (seal(time) == bytes).then_some(time)
@@ -63,6 +77,21 @@ mod tests {
             fs::write(folder.path().join(NAME), damaged).unwrap();
             assert_eq!(read(folder.path()), None);
         }
+
+        write(folder.path(), Timestamp(7)).unwrap();
+
+        assert_eq!(read(folder.path()), Some(Timestamp(7)));
+    }
+
+    #[test]
+    fn a_folder_with_no_note_goes_by_its_log() {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, seconds) in [("log-0000000001", 5), ("log-0000000002", 9), ("pid", 70)] {
+            let file = fs::File::create(folder.path().join(name)).unwrap();
+            let time = UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+            file.set_modified(time).unwrap();
+        }
+        assert_eq!(read(folder.path()), Some(Timestamp(9_000_000)));
 
         write(folder.path(), Timestamp(7)).unwrap();
 
