@@ -125,11 +125,12 @@ fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
 }
 
 #[test]
-fn a_pong_that_does_not_repeat_the_last_ping_only_shows_that_the_client_is_alive() {
+fn a_pong_that_does_not_repeat_the_last_ping_is_not_reported() {
     let (mut server, mut client) = connect();
     server.connections.ping(ID);
     client.send(Message::Pong(Default::default())).unwrap();
-    assert!(matches!(server.next(), GatewayEvent::Heard { .. }));
+    client.close(None).unwrap();
+    assert!(matches!(server.next(), GatewayEvent::Closed { .. }));
 }
 
 #[test]
