@@ -65,7 +65,7 @@ With four changes a second, TCP mends a loss by its timer and not by the next pa
 
 ## A second reading
 
-**Found and mended.** Any refusal put off the asking of a stranger. So if a world moved away from two nodes that were then retired, and its third was cut off before it heard, that one refused for ever and the client asked no other.
+**Found and mended.** Any refusal put off the asking of a stranger. So if a world moved away from two nodes that were then retired, and its third was cut off before it heard, that one refused for ever and the client asked no other. A fresh seed of the simulator then found the same for a client that had been told of only one node, before its world grew. One node's word is now never enough.
 A move needs a majority, and those who knew of it would say so. A refusal now counts only while most of the world's nodes are in reach, which leaves the loss of one zone as it was.
 `one_node_that_keeps_refusing_does_not_keep_a_client_from_asking_where_the_world_is` failed without that, and is replayed in all three clients.
 

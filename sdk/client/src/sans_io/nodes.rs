@@ -278,10 +278,11 @@ impl Nodes {
         (self.known.iter()).all(|node| node.failed_at.is_some_and(is_recent))
     }
 
-    /// A minority of the world's nodes may not have heard that it has moved, and so refuse for ever.
+    /// A minority of the world's nodes, or its only one, may not have heard that it has moved, and so refuse for ever.
     fn are_most_in_reach(&self) -> bool {
         let serving = || (self.known.iter()).filter(|it| self.serving.contains(&it.url));
-        2 * serving().filter(|it| it.is_unreached).count() < serving().count()
+        let count = serving().count();
+        count > 1 && 2 * serving().filter(|it| it.is_unreached).count() < count
     }
 
     fn is_stranger(&self, node: &Node) -> bool {

@@ -481,6 +481,20 @@ fn one_node_that_keeps_refusing_does_not_keep_a_client_from_asking_where_the_wor
     }
 }
 
+/// As when a world has grown onto other nodes since, and its first has a full disk.
+#[test]
+fn a_worlds_only_known_node_that_keeps_refusing_does_not_keep_a_client_from_asking_another() {
+    let mut stage = Stage::dialling(Config::new((0..9).map(|it| format!("stranger {it}"))));
+    let refusal = ErrorCode::Unavailable.because("no room");
+    stage.open();
+    stage.hear(ServerMessage::Nodes(vec!["a".into()]));
+    stage.hear(ServerMessage::Closing(refusal.clone()));
+
+    waits_while_refused(&mut stage, &refusal, 15_000);
+
+    assert!(strangers_tried(&stage) > 1, "{:?}", stage.dialled);
+}
+
 #[test]
 fn a_newcomer_whom_no_node_tells_anything_does_not_race_through_the_list() {
     let mut stage = Stage::dialling(Config::new((0..100).map(|it| format!("stranger {it}"))));

@@ -193,9 +193,15 @@ namespace Reprise
         /// <summary>Whether every node has failed since then, or shortly before.</summary>
         public bool HaveAllFailed(double since) => known.All(node => since < node.FailedAt + Limits.FailureRemembered);
 
-        /// <summary>A minority of the world's nodes may not have heard that it has moved, and so refuse for ever.</summary>
-        private bool AreMostInReach =>
-            2 * known.Count(node => node.IsUnreached && serving.Contains(node.Url)) < known.Count(node => serving.Contains(node.Url));
+        /// <summary>A minority of the world's nodes, or its only one, may not have heard that it has moved, and so refuse for ever.</summary>
+        private bool AreMostInReach
+        {
+            get
+            {
+                var count = known.Count(node => serving.Contains(node.Url));
+                return count > 1 && 2 * known.Count(node => node.IsUnreached && serving.Contains(node.Url)) < count;
+            }
+        }
 
         private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url) && !node.IsProxy;
 

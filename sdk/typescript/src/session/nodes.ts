@@ -218,10 +218,10 @@ export class Nodes {
     return this.#known.every((node) => since < node.failedAt + FAILURE_REMEMBERED_MS);
   }
 
-  /** A minority of the world's nodes may not have heard that it has moved, and so refuse for ever. */
+  /** A minority of the world's nodes, or its only one, may not have heard that it has moved, and so refuse for ever. */
   get #areMostInReach(): boolean {
     const serving = this.#known.filter((node) => this.#serving.includes(node.url));
-    return 2 * serving.filter((node) => node.isUnreached).length < serving.length;
+    return serving.length > 1 && 2 * serving.filter((node) => node.isUnreached).length < serving.length;
   }
 
   #isStranger(node: Node): boolean {
