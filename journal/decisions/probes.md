@@ -91,5 +91,6 @@ Merged ranges had been compared only with a fresh load, which merges too. `stori
 - **Merging could make a cheap query too costly.** With `channel IN (1, 2) AND kind = 1`, it read the whole of a channel that has no such line, where the order of all lines gave the answer in six rows.
   It is now a trial, for twice the rows that are wanted and 64 more for each value, and the old way follows if that fails. The benchmark was not run again.
 - **A flip in the rows that a total adds up could vanish.** If the feed moved before the audit, it added a wrong difference and then dropped the flipped copy. A move now checks it first.
+- **A total could be sent again unchanged,** the first time that its rows changed before any load had added them up. It was right, but needless. Seed 67 of `stories::probes` found it.
 
 **Left:** a long list under many busy values reads its limit for each value. A view that has waited for a job opens its feeds again in one step, and not in slices.

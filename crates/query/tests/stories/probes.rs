@@ -179,7 +179,8 @@ fn apply(rows: &mut BTreeMap<Vec<u8>, Vec<u8>>, table: &Table, operations: &[u8]
 #[test]
 fn personal_views_equal_fresh_loads_after_every_batch() {
     let seeds = std::env::var("PROBE_SEEDS").map_or(4, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    // In that one, the first change under some totals leaves them as they were.
+    for seed in (0..seeds).chain([67]) {
         let (mut game, dice) = (game(), &mut ChaCha8Rng::seed_from_u64(seed));
         (0..1000).for_each(|_| change(&mut game, 0, dice));
         game.commit();

@@ -136,12 +136,6 @@ impl Feeds {
             return Some(());
         }
         let feed = self.open.get(id);
-        // Other totals may show as they did, though the rows behind them are more or fewer.
-        let base = running
-            .base
-            .get()
-            .filter(|_| !feed.query.form().is_some_and(Form::is_count));
-        let old = base.map(|it| it.plus(&announced));
         let totals = match running.get() {
             Some(totals) => totals,
             None if running.loading_holds == feed.holders => {
@@ -157,6 +151,9 @@ impl Feeds {
         };
         let form = self.open.get(id).query.totals()?;
         let new = form.put(&totals).ok()?;
+        // Other totals may show as they did, though the rows behind them are more or fewer.
+        let base = self.derived.totals[&id].base.get();
+        let old = (base.filter(|_| !form.is_count())).map(|it| it.plus(&announced));
         if old.is_none_or(|it| form.put(&it).as_ref() != Ok(&new)) {
             let put = delta::operations(&new).next()?.ok()?;
             self.outbox.send(put, [id].iter());
