@@ -1,6 +1,6 @@
 # F3. The fleet misses calls while a lost node's copies are made again
 
-**Open.** New copies now replay in slices, which helped in one scaled run. The full size has not been run since.
+**Open.** New copies now replay in slices, which helped in one scaled run. [At full size](../../runs/what-the-main-jobs-first-changes-gain.md#fleet) three runs then missed no call, but the gap was 0.7 to 1.2 s, and none of them was quiet.
 
 **How it showed.** PERFORMANCE.md had one run of `fleet`, with no miss. On another idle machine of 32 cores, `dce1050` missed 17,141 and 20,799 calls after the loss of a node.
 [It now has more runs](../../runs/figures-before-revision-6.md#the-full-sizes-again): 0 and 3,672 misses at `dce1050`, and 639 to 12,504 at `a8dd1ed`. That spread is too wide to say which is worse. No answer was wrong.
