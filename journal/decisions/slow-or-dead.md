@@ -41,9 +41,9 @@ Clients of minor version 2 are closed as before, since nothing else would move t
 
 A gateway asks after 125 ms and repeats after 250, so on a healthy network a lost call waits no longer than it did.
 
-## Failover is no slower
+## Kills, pauses and stalls are no slower
 
-`failover --players 500 --gb 0.02 --repeats 1` on 8 cores, one run each, with the new clients in both. The old nodes' run was the noisier, so this shows no gain. **The machine had no nftables, so `cut`, `one_way` and `isolate` were not timed.**
+`failover --players 500 --gb 0.02 --repeats 1` on 8 cores, one run each, with the new clients in both. The old nodes' run was the noisier, so this shows no gain. `cut`, `one_way` and `isolate` were [timed later](#a-second-reading).
 
 | Worst gap, in ms | Healthy p99 | Primary: kill | Pause | Stall | Replica: kill | Pause | Stall | `watcher_gap_ms` |
 |---|---|---|---|---|---|---|---|---|
@@ -61,5 +61,16 @@ A stalled copy that still runs what the others commit waits 500 ms before it clo
 The gateway now remembers that it has told them, and both last until the copy serves.
 
 **Read, and not broken:** a trace is asked for again at every sweep and ends with the epoch, and f116f0ee answers one. A held player's query closes the socket, a hello is refused, and a token's lease does not depend on the hold.
+
+**The cuts were then timed,** with `failover --players 500 --gb 0.02 --repeats 2` on 8 reserved cores of a machine with a load of 50 to 300. These are the ranges of three runs. Only the last two rows took turns, and neither has this reading's fixes. No run lost, doubled or missed an action.
+
+| Worst gap, in ms | Primary: cut | One way | Isolate | Replica: cut | One way | Isolate |
+|---|---|---|---|---|---|---|
+| Nodes and clients of 87592ab2 | 294-416 | 287-744 | 273-329 | 255-267 | 252-415 | 269-332 |
+| Those nodes, with the new clients | 279-724 | 868-1,629 | 338-395 | 476-854 | 1,334-1,681 | 308-360 |
+| Both new | 276-298 | 257-400 | 288-353 | 269-368 | 275-414 | 297-455 |
+
+The worst of all fell from 744 to 455 ms. **But a replica's cut or isolation seems to cost up to about 100 ms more.** In the slowest of those waits the client left 30 to 45 ms later, and took longer to connect and be answered. The cause was not found, and a quiet machine should time it again.
+The fault test's squeeze, by `tc`, broke no promise in seven episodes.
 
 **Left:** since a connection is replaced after 2 s and not 1, a cut of 0.6 to 2 s waits longer for TCP's next attempt. That was reasoned, and not timed.
