@@ -2,7 +2,7 @@
 
 No client was given a wrong answer, and no acknowledged call was lost or doubled. **All ran at 94d7313f4, so the second readers' later fixes are not covered.**
 
-- ORD-15's quarter of a second was missed across a handover: see [the figures](#the-figures).
+- ORD-15's quarter of a second was missed across a handover, and that is fixed: see [the figures](#the-figures).
 - LIVE-4 and LIVE-20 promise less than before while the network is full.
 - Four runs of the fault test missed liveness on a starved machine.
 - `launch-night` panicked at the first match that met a fault, since making a match now pauses, and the benchmark's runtime had no timers. That is fixed.
@@ -29,6 +29,9 @@ Small nights were overloaded by holding all six nodes to one core once the playe
 | 94d7313f4 | 9104 | 1,201 | 63,864 | 63 | 0 | 0 | 3 |
 
 The last two exit with 1, since a check that could not be made counts as wrong. Holding the nodes from the start only kept the players out.
+
+To see what unknown outcomes look like, eight players of `small-world` heard nothing from the older nodes for 622 s. Their calls in flight were reported as unknown, and the benchmark counted 402 wrong answers.
+The ten that it showed were all such calls. So ten minutes away is enough to give hundreds, with no fault in the nodes.
 
 ## The fault test
 
@@ -78,7 +81,10 @@ An unreleased Rust client from before `Speaks`, which also asks for 3, fails in 
 |---|---|
 | TIME-16, delays of 100, 300 and 1,500 ms, which allow 6, 19 and 40 ms | 50 of each were late by 7, 20 and 41 ms at the median, and by 60, 28 and 50 at most, on cores that were busy. Each fired once, and none early |
 | LIVE-4, a frozen primary | Calls waited 215 to 282 ms in four tries, and 215 to 312 just after a capped network. The code allows a time-out of 1.5 s, which this did not reach |
-| ORD-15, `misstep_while_checks_wait_for_company`, seeds 91000 to 91099 | **91078 is late.** The primary changed 160 ms after the misstep, and the new one began the round's wait again. That allows about 0.6 s in all. Not fixed |
+| ORD-15, `misstep_while_checks_wait_for_company`, seeds 91000 to 91599 | **Nine were late.** In 91078 the primary changed 160 ms after the misstep, and the new one began the round's wait again. That allows about 0.6 s in all. A new primary's first round now waits for nothing, and none of the 600 is late |
+
+Only the simulator has run that fix: those seeds, and 190 storms. No scenario forces the handover.
+Seed 91570 of the same scenario fails with and without it, since the simulator does not excuse the documented refusal of a sample that is too large. That is not mended.
 
 ## The list
 

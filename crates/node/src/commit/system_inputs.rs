@@ -31,6 +31,8 @@ pub(crate) struct SystemInputs {
     rounds: Retry,
     /// Where the world was when this copy last asked for a round.
     round_at: Option<Position>,
+    /// The epoch in which it did so. A new primary cannot tell how long a change has waited, so its first round does not.
+    round_epoch: Epoch,
     /// When the primary first saw a change that no round covers, while rounds wait for company.
     changed_at: Option<Moment>,
     prompt_rounds: PromptRounds,
@@ -132,7 +134,8 @@ impl SystemInputs {
         if context.world == WorldId::DIRECTORY && is_wanted && is_settled {
             self.rounds.reset();
         }
-        let has_last_run = progress.checks.checked >= self.round_at.max(Some(Position(0)));
+        let has_last_run = self.round_epoch == group.epoch()
+            && progress.checks.checked >= self.round_at.max(Some(Position(0)));
         let changed_at = self.changed_at.take().unwrap_or(context.now());
         let is_due = match is_wanted && has_last_run && company.is_sought(group, progress, context)
         {
@@ -140,7 +143,7 @@ impl SystemInputs {
             false => is_wanted && self.rounds.fire(interval, context),
         };
         if is_due {
-            self.round_at = Some(progress.position);
+            (self.round_at, self.round_epoch) = (Some(progress.position), group.epoch());
         }
         is_due
     }
