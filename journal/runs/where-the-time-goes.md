@@ -52,3 +52,7 @@ The harness now lists unknown outcomes, failed crossings and each difference fro
 - Generators that were slow to see the last one arrive began their nights up to 80 s late. They now go by the agreed moment.
 - The zone lost its power 37 s after the first generator's time for it, and was away for 60 s. One more node rebooted 10 s into that.
 - The sampler adds up the threads that are alive, so it undercounts those that end.
+
+## Again, after the first changes
+
+**Does the same night still collapse,** now that clients keep to their world's nodes, writes have a rate, and a full network slows play? One machine cannot show the cost of 120 addresses, or a network that is full everywhere at once. The cluster is the same, so that the two tables compare.

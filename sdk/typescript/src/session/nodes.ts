@@ -221,7 +221,9 @@ export class Nodes {
   /** A minority of the world's nodes, or its only one, may not have heard that it has moved, and so refuse for ever. */
   get #areMostInReach(): boolean {
     const serving = this.#known.filter((node) => this.#serving.includes(node.url));
-    return serving.length > 1 && 2 * serving.filter((node) => node.isUnreached).length < serving.length;
+    return (
+      serving.length > 1 && 2 * serving.filter((node) => node.isUnreached).length < serving.length
+    );
   }
 
   #isStranger(node: Node): boolean {
