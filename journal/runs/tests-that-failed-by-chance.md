@@ -53,3 +53,9 @@ They were on 32 cores, at a load of 150 to 750, with the nodes' files in memory.
 Other failures were the hunt's own. Two tests lacked `promtool`, `a_mark_that_is_put_back_…` needs its folder on a disk, and `failed_timers_outlast_…` was given modules of an older SDK.
 
 `stops::it_finishes_an_answer_that_it_has_begun` failed once in a later full run. Its node had stopped as it was asked to, before the stage's last check that none has died. The test now tells the stage.
+
+## A command that died without a word
+
+`inputs::a_row_that_waits_for_a_unique_value_is_not_overwritten_by_another` failed once in CI at 87592ab2, after two clean runs. Its `reprise publish` ended with a failure and nothing on its standard error, while it waited for the bundler. Every error of that command prints something, so a signal ended it.
+
+The sender was not found. Tests signal nodes by their process ids, a machine has 32,768 of those, and threads use them up, so the guess is another test's signal to an id that had been reused. Each test on real nodes now has ids of its own, which rules that out. If the cause was a crash, the rig will now name the signal.

@@ -56,3 +56,38 @@ The harness now lists unknown outcomes, failed crossings and each difference fro
 ## Again, after the first changes
 
 **Does the same night still collapse,** now that clients keep to their world's nodes, writes have a rate, and a full network slows play? One machine cannot show the cost of 120 addresses, or a network that is full everywhere at once. The cluster is the same, so that the two tables compare.
+
+**It no longer collapses, but it is overloaded and misses every target for waits.** When calm it answered 467,000 of the 500,000 actions a second, 91% of calls within a second, and missed 2.2%. This is one run, of d138fe22 with seed 7202.
+The hosts stole 8% of a typical node's time, against 12% before, which flatters it a little.
+
+| Phase | The limit | Half of the generators | 90% | The last | The tail | A typical node up to the 90%, in cores of its 4 | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Making the worlds | 12 s: 5,700 core-seconds of work | 42 s | 44 s | 45 s | 1 s | Computing 1.1; the tunnel 0.5; stolen 0.2; idle 2.2 | There is no tail. The nodes wait for requests, which come 288 at a time |
+| Entering | 5 s | 33 s | 36 s | 42 s | 6 s | Computing 1.6; the tunnel 1.3; stolen 0.2; idle 0.9. **83,000 packets** and 135 new connections a second | Waiting for the nodes: 156 worlds had not filled after 30 s, and lacked 4,809 players |
+| The rollout | 4 s | 66 s | 76 s | 91 s | 15 s | Computing 1.8; the tunnel 1.3; stolen 0.3; idle 0.6 | Not found. It shared full links with play |
+| A call, when calm | 7 ms | **Typical: 197 ms.** The slowest tenth took over 913 | | **Slowest 1%: missed.** The longest wait was 18 s | | Computing 1.8; the tunnel 1.3; stolen 0.3; idle 0.6. **82,000 packets** and 221 new connections a second. A flush took 3.7 ms, and a round trip 10 | Not traced. A typical node had 1,840 players, and the fullest 3,700 |
+| A call, in the night's second half | 167 ms at the loss | Typical: 246 ms. 87% took under a second | | Missed. The longest wait was 45 s | | Much the same | The rollout was still ending, and then a zone was lost |
+
+| | 87592ab2 | d138fe22 |
+|---|---|---|
+| Calls answered within a second, when calm | 31% | 91% |
+| Misses | 29.9 million, in 85 generators | 2.9 million, in all 96 |
+| The longest wait | 491 s | 45 s |
+| The same at a quarter of the pace | It did not recover | 2 s |
+| New connections to a node in a second | 2,400 | 221 |
+| Elections in the logs | 396,000 | At least 49,000, since such lines are now summed up |
+| Matches that were not entered | 40 of 3,057 | **1,770 of 7,923** |
+
+**No world differed from the model, nothing was lost or doubled, and no outcome was unknown.** 182 worlds could not be checked, because a node refused the read or had no copy. All but four were matches.
+
+### What stands in the way
+
+1. **Packets, still.** A typical node sends 82,000 a second, which is what these machines carry, and 76,000 at a quarter of the pace. That is 44 for each player, so whatever is saved is spent again. How many go to players, and how many to the node's 119 possible peers, was not measured, and should be first.
+2. **Invitations.** Players took up 2.7 million, or eleven each, and moved 869,000 times from a copy that was cut off. A full network is meant to stop invitations, and here it did not. They are also the commonest trouble of the matches that were not entered.
+3. **Matches.** Making one took 2.6 s, and a tenth were not entered even when calm. In 351, the clients were told that there was no such world. These matches expire after 10 s with no player, so the guess is that full nodes kept their newcomers waiting for longer. That was not confirmed.
+4. **Processors.** A node had 0.6 of a core idle, and 0.8 still went to threads that did not last. At 800 players a core the night needs 310 cores, and the nodes got about 280.
+
+### Mistakes in the method
+
+- The first generator asked each node once whether it led the directory, found none that said so, and took none of its figures for the whole cluster. The faults waited for that line, so the zone lost its power only 192 s into the 240, and returned 40 s later. It may not have led the directory, and no other node rebooted.
+- So this night says little about a zone's loss, beyond this: the longest wait rose from 27 s to 45, and the checks then found nothing lost.

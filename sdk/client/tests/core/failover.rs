@@ -490,7 +490,8 @@ fn a_worlds_only_known_node_that_keeps_refusing_does_not_keep_a_client_from_aski
     stage.hear(ServerMessage::Nodes(vec!["a".into()]));
     stage.hear(ServerMessage::Closing(refusal.clone()));
 
-    waits_while_refused(&mut stage, &refusal, 15_000);
+    // The other clients give up a first connection after ten seconds, which Rust does outside its core.
+    waits_while_refused(&mut stage, &refusal, 7_000);
 
     assert!(strangers_tried(&stage) > 1, "{:?}", stage.dialled);
 }
