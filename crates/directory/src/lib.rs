@@ -13,6 +13,7 @@ mod checksums;
 mod closed;
 mod deletions;
 mod final_receipts;
+mod founders;
 mod growth;
 mod limits;
 mod matches;

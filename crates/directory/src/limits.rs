@@ -43,10 +43,12 @@ pub(crate) const MAX_EXPIRED_MATCHES: u64 = 1 << 17;
 /// How long a restore's fence stands unless it is renewed.
 pub const FENCE_LEASE: Duration = Duration::from_secs(30);
 
-/// A new world is placed so that no node shares votes with more than this many others...
-pub(crate) const USUAL_PARTNERS: usize = 12;
-/// ...and no move that only evens the load gives a node more than this many.
-pub(crate) const MOST_PARTNERS: usize = 24;
+/// A node's cells give it this many partners, which is three cells...
+pub(crate) const CELL_PARTNERS: usize = 6;
+/// ...or up to this many, for the sake of a node that has too few.
+pub(crate) const MOST_CELL_PARTNERS: usize = 9;
+/// Before revision 8, a new world was placed so that no node had more than this many.
+pub(crate) const PARTNERS_BEFORE_CELLS: usize = 12;
 /// If more of a world's copies than this are stuck at once, the fault is not in their nodes.
 pub(crate) const MOST_STUCK_COPIES: usize = 3;
 /// A move of this much, or more, takes one of a node's `moves_per_node` places...
@@ -69,6 +71,17 @@ pub(crate) const DELETIONS_PER_CALL: usize = 1000;
 pub(crate) const FULL_PERCENT: f64 = 70.0;
 /// No copy is moved for the load's sake from a node that has up to this many times another's.
 pub(crate) const TOLERATED_IMBALANCE: f64 = 1.05;
+/// The same for a move that takes a world out of its cell...
+pub(crate) const STRAY_IMBALANCE: f64 = 1.12;
+/// ...and for one that also gives a node a new partner.
+pub(crate) const NEW_PARTNER_IMBALANCE: f64 = 1.18;
+/// A stray is moved to a cell even from a node that has only this much of the other's load. Two such steps make
+/// less of an imbalance than would take a world out of its cell again.
+pub(crate) const GATHERING_IMBALANCE: f64 = 0.96;
+/// The same for the load of the played worlds alone.
+pub(crate) const GATHERING_PLAYED_IMBALANCE: f64 = 0.9;
+/// Where a tolerance prices a new partner, each node counts as having so many more copies.
+pub(crate) const NOMINAL_COPIES: f64 = 24.0;
 /// What a world is expected to weigh when it is created.
 pub(crate) const NEW_WORLD: Weight = Weight {
     bytes: 64 << 20,

@@ -9,17 +9,18 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
-use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
+use reprise_types::membership::MAX_SEATS;
 use reprise_types::{NodeId, WorldId};
 
 use super::{Burden, Duty, NodeRow, Placement, Sighting, WORLDS_MEMORY_PERCENT, Weight, overheads};
-use crate::limits::{FULL_PERCENT, NEW_WORLD, TOLERATED_IMBALANCE, USUAL_PARTNERS};
+use crate::limits::{FULL_PERCENT, NOMINAL_COPIES, TOLERATED_IMBALANCE};
 
 /// Copies, hundredths of the machine's memory, and hundredths of a core. Only the four operations
 /// that IEEE 754 fixes exactly are used on these, so every copy of the directory gets the same.
 type Load = [f64; 3];
 
 /// The nodes that can vote, and what they carry.
+#[derive(Default)]
 pub(super) struct Placer {
     pub(super) nodes: BTreeMap<NodeId, Site>,
 }
@@ -42,11 +43,30 @@ pub(super) struct PlacementScore {
     is_crammed: bool,
     pub(super) is_full: bool,
     /// How many new partnerships it would take that give a node more than the usual number.
-    strains: usize,
-    cost: u64,
+    pub(super) strains: usize,
+    /// What the copy would add to the sum of squares, in thousandths.
+    pub(super) cost: u64,
     /// The worlds that it already shares with the others. Equal nodes would otherwise fall into fixed
     /// threes, and all of a dead node's players and repairs would land on the same two.
     familiarity: u64,
+}
+
+impl PlacementScore {
+    /// The part that no difference in load makes up for.
+    pub(super) fn risk(self) -> (bool, bool, usize, bool, bool) {
+        (
+            self.is_down,
+            self.is_draining,
+            self.neighbours,
+            self.is_crammed,
+            self.is_full,
+        )
+    }
+}
+
+/// A [cost](PlacementScore::cost) times a tolerance. Among nearly empty nodes, one copy more is no great imbalance.
+pub(super) fn priced(cost: u64, tolerance: f64) -> u64 {
+    ((cost as f64 + NOMINAL_COPIES * 2000.0) * tolerance) as u64
 }
 
 /// The oldest world that is short of seats, and that is about to be given one on this node.
@@ -54,7 +74,7 @@ pub fn world_awaiting(tables: &Tables, node: NodeId) -> Option<WorldId> {
     let placer = LazyCell::new(|| Placer::of(tables));
     let mut short = super::placements(tables).filter(|it| it.goal.len() < MAX_SEATS);
     let awaits_node = |Placement { goal, weight, .. }: &Placement| {
-        let mut candidates = Vec::from_iter(placer.candidates(goal, *weight));
+        let mut candidates = Vec::from_iter(placer.candidates(goal, *weight, usize::MAX));
         candidates.sort_unstable();
         let mut best = candidates.into_iter().take(MAX_SEATS - goal.len());
         best.any(|(score, it)| it == node && !score.is_draining && !score.is_full)
@@ -101,50 +121,32 @@ impl Placer {
         self.nodes.values().filter(is_open).take(MAX_SEATS).count()
     }
 
-    /// A seat on a `lost` disk would hold nothing, and the others could not reboot without an operator. So it is
-    /// left for the fleet controller to add, unless an entry would then be on one disk.
-    pub(super) fn voters_for_new_world(
-        &self,
-        seats: usize,
-        bytes: u64,
-        lost: &[u64],
-    ) -> Vec<NodeId> {
-        let is_lost = |node| lost.contains(&self.nodes[&node].row.sighting.life.disk);
-        let weight = Weight {
-            bytes: bytes.max(NEW_WORLD.bytes),
-            ..NEW_WORLD
-        };
-        let mut voters = Vec::new();
-        for _ in 0..seats {
-            let candidates = self.candidates(&voters, weight);
-            let best = candidates.min_by_key(|&(score, node)| (is_lost(node), score, node));
-            let is_needed = voters.len() < LEAST_SEATS;
-            voters.extend(best.map(|it| it.1).filter(|&it| is_needed || !is_lost(it)));
-        }
-        voters
-    }
-
     /// Every node that could vote beside `others`.
     pub(super) fn candidates<'a>(
         &'a self,
         others: &'a [NodeId],
         weight: Weight,
+        most_partners: usize,
     ) -> impl Iterator<Item = (PlacementScore, NodeId)> + 'a {
         let sites = self.nodes.iter().filter(|(node, _)| !others.contains(node));
-        sites.map(move |(&node, site)| (self.score(site, others, weight), node))
+        sites.map(move |(&node, site)| (self.score(site, others, weight, most_partners), node))
     }
 
-    fn score(&self, site: &Site, others: &[NodeId], weight: Weight) -> PlacementScore {
-        let (load, extra) = (site.load(), site.load_of(1, weight));
-        let cost = squares(load, extra, 1.0) - squares(load, extra, 0.0);
+    pub(super) fn score(
+        &self,
+        site: &Site,
+        others: &[NodeId],
+        weight: Weight,
+        most_partners: usize,
+    ) -> PlacementScore {
         PlacementScore {
             is_down: !site.row.sighting.is_up,
             is_draining: site.row.is_draining,
             neighbours: self.neighbours(site, others),
             is_crammed: site.is_crammed(),
             is_full: site.is_too_full_for(weight),
-            strains: self.strains(site, others, USUAL_PARTNERS),
-            cost: (cost * 1000.0) as u64,
+            strains: self.strains(site, others, most_partners),
+            cost: site.cost(weight),
             familiarity: others.iter().map(|&it| site.burden.shared_with(it)).sum(),
         }
     }
@@ -154,8 +156,7 @@ impl Placer {
         self.sites(others).filter(is_beside).count()
     }
 
-    /// Partners ping each other, so a node with a few dozen costs the same in a fleet of any size.
-    pub(super) fn strains(&self, site: &Site, others: &[NodeId], most_partners: usize) -> usize {
+    fn strains(&self, site: &Site, others: &[NodeId], most_partners: usize) -> usize {
         let is_crowded = |site: &Site| site.burden.partners.len() >= most_partners;
         let strangers = (self.sites(others)).filter(|it| site.burden.shared_with(it.row.id) == 0);
         (strangers.filter(|other| is_crowded(site) || is_crowded(other))).count()
@@ -165,14 +166,13 @@ impl Placer {
         nodes.iter().filter_map(|node| self.nodes.get(node))
     }
 
-    /// Gives a placement its next order, and counts that as carried out. A seat that is `from` no node is new.
+    /// Changes a placement's goal, and counts that as carried out. A seat that is `from` no node is new.
     pub(super) fn reassign(&mut self, placement: &mut Placement, from: Option<NodeId>, to: NodeId) {
         self.account(placement, Burden::put_down);
         match placement.goal.iter_mut().find(|node| Some(**node) == from) {
             Some(seat) => *seat = to,
             None => placement.goal.push(to),
         }
-        placement.order += 1;
         self.account(placement, Burden::take_on);
     }
 
@@ -234,6 +234,12 @@ impl Site {
         ]
     }
 
+    /// What one more copy would add to the sum of squares, in thousandths.
+    pub(super) fn cost(&self, weight: Weight) -> u64 {
+        let (load, extra) = (self.load(), self.load_of(1, weight));
+        ((squares(load, extra, 1.0) - squares(load, extra, 0.0)) * 1000.0) as u64
+    }
+
     pub(super) fn is_too_full_for(&self, weight: Weight) -> bool {
         let overhead = Weight {
             bytes: self.overhead_bytes,
@@ -284,20 +290,20 @@ impl Site {
     }
 
     /// How much more even the fleet would be if a copy moved from here to `to`, less a margin that
-    /// keeps worlds from going to and fro as their weights waver.
-    pub(super) fn gain(&self, to: &Self, weight: Weight) -> i64 {
-        self.gain_of(1, to, weight)
+    /// keeps worlds from going to and fro as their weights waver. The load of `to` counts `tolerance` times.
+    pub(super) fn gain(&self, to: &Self, weight: Weight, tolerance: f64) -> i64 {
+        self.gain_of(1, to, weight, tolerance)
     }
 
     /// The part of that which is in memory and work, and not in the number of copies.
     pub(super) fn gain_by_weight(&self, to: &Self, weight: Weight) -> i64 {
-        self.gain_of(0, to, weight)
+        self.gain_of(0, to, weight, TOLERATED_IMBALANCE)
     }
 
-    fn gain_of(&self, copies: u64, to: &Self, weight: Weight) -> i64 {
+    fn gain_of(&self, copies: u64, to: &Self, weight: Weight, tolerance: f64) -> i64 {
         let (here, leaving) = (self.load(), self.load_of(copies, weight));
         let (there, arriving) = (
-            to.load().map(|it| it * TOLERATED_IMBALANCE),
+            to.load().map(|it| it * tolerance),
             to.load_of(copies, weight),
         );
         let relief = squares(here, leaving, 0.0) - squares(here, leaving, -1.0);

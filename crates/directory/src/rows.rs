@@ -244,7 +244,7 @@ records! {
     Weight {
         /// Their rows and indexes, in logical bytes.
         bytes: u64,
-        /// Their reducers' nominal time.
+        /// Their reducers' nominal time, and an allowance for each player.
         work_us_per_s: u64,
     }
 

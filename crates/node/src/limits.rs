@@ -363,6 +363,12 @@ pub(crate) const MATCHES_PER_LIST: usize = 4096;
 pub(crate) const ERASING_JOBS: usize = 6;
 pub(crate) const MATCHES_PER_ERASING_JOB: usize = 4;
 
+/// What a player's socket and views cost each of its world's three nodes, on average, beside the reducers that it calls.
+pub(crate) const PLAYER_WORK_US_PER_S: u64 = 130;
+/// A link that no played world needs is pinged this often in `Tuning::node_lost`...
+pub(crate) const SLOW_PINGS_PER_NODE_LOST: u32 = 10;
+/// ...and promptly once its peer's ping is late by this many of `Tuning::ping_interval`.
+pub(crate) const OVERDUE_PINGS: u32 = 2;
 /// A link's round trip is the least of so many pings in a row.
 pub(crate) const PINGS_PER_PERIOD: u32 = 5;
 /// A queue that is long drops packets, and TCP waits ever longer to send one again. So a link may be silent for this

@@ -282,6 +282,8 @@ features! {
     records_restores: 8,
     /// The directory's primary passes on the question whether a world has started, and the answer.
     relays_starts: 8,
+    /// A new world goes to three nodes that already share worlds, unless that would leave the load uneven.
+    places_worlds_in_cells: 8,
     /// A primary tells a voter that has lost its copies which of its worlds are played.
     played_copies_are_made_first: 8,
 
@@ -314,6 +316,8 @@ features! {
     founds_without_the_absent: 7,
     /// The appends and acknowledgements of all steady worlds cross to a peer in one frame.
     peers_send_frames: 8,
+    /// Two nodes that share no played world ping each other seldom.
+    peers_ping_slowly: 8,
 
     // World time and the state audit.
 

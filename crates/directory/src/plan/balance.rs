@@ -3,13 +3,24 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use reprise_types::probe::reached;
 use reprise_types::{NodeId, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cells::Detour;
 use super::{Planner, without};
 use crate::Placement;
-use crate::limits::{LEAST_NEWS, MOST_PARTNERS};
-use crate::placer::{Placer, Site};
+use crate::limits::LEAST_NEWS;
+use crate::placer::Site;
+
+/// Of two, the greater gains more.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Move {
+    gain: i64,
+    from: NodeId,
+    to: NodeId,
+    detour: Detour,
+}
 
 impl Planner<'_> {
     /// Returns the other worlds. The young are not moved, and nor is any world for their sake: the next ones
@@ -29,7 +40,12 @@ impl Planner<'_> {
                 && !has_proved_itself()
         };
         let (young, lasting): (Vec<_>, _) = placements.iter().partition(is_young);
-        young.into_iter().for_each(|it| self.placer.discount(it));
+        for placement in young {
+            self.placer.discount(placement);
+            if self.is_played(placement.world) {
+                self.among_played.discount(placement);
+            }
+        }
         lasting
     }
 
@@ -42,78 +58,105 @@ impl Planner<'_> {
             .iter()
             .filter(|it| it.world != WorldId::DIRECTORY);
         let (played, idle): (Vec<&Placement>, _) = games.partition(|it| self.is_played(it.world));
-        let mut among_played = self.placer.with_only(&played);
         let handed_over = BTreeSet::from_iter(self.plan.hand_overs.iter().map(|it| it.0));
 
-        for (mut worlds, is_played) in [(played, true), (idle, false)] {
+        for mut worlds in [played, idle] {
             worlds.retain(|it| self.is_at_rest(it) && !handed_over.contains(&it.world));
             worlds.sort_by_cached_key(|it| {
                 let weight = (it.weight.work_us_per_s, it.weight.bytes);
                 (Reverse(weight), xxh3_64(&it.world.0.to_le_bytes()))
             });
-            for placement in worlds {
-                if self.is_done() {
+            // Otherwise an empty node would take a little from every other, and have them all for partners.
+            for furthest in [Detour::None, Detour::Stray, Detour::NewPartner] {
+                worlds = self.even_out(worlds, furthest);
+                // What comes next would fill the room that these are waiting for.
+                if self.waiting > 0 || self.is_done() {
                     return;
                 }
-                let moves = placement.goal.iter().filter_map(|&from| {
-                    let among_played = is_played.then_some(&among_played);
-                    let (gain, to) = self.best_move(placement, from, among_played)?;
-                    Some((gain, from, to))
-                });
-                // Making do with the second best, while the best is busy, would only mean moving again.
-                if let Some((_, from, to)) = moves.max()
-                    && self.order(placement, Some(from), to)
-                    && is_played
-                {
-                    among_played.reassign(&mut placement.clone(), Some(from), to);
-                }
-            }
-            // Idle worlds would fill the room that the played ones are waiting for.
-            if self.waiting > 0 {
-                return;
             }
         }
     }
 
-    /// What the best move of one copy gains, and where it leads.
+    /// Returns the worlds whose only good moves lead further from their cells. A node gets one new cell in a plan.
+    fn even_out<'a>(&mut self, worlds: Vec<&'a Placement>, furthest: Detour) -> Vec<&'a Placement> {
+        let (mut left, mut introduced) = (Vec::new(), BTreeSet::new());
+        for placement in worlds {
+            if self.is_done() {
+                break;
+            }
+            let moves = placement
+                .goal
+                .iter()
+                .flat_map(|&it| self.good_moves(placement, it));
+            let moves = Vec::from_iter(moves);
+            let is_allowed = |it: &&Move| {
+                it.detour <= furthest
+                    && (it.detour < Detour::NewPartner || !introduced.contains(&it.to))
+            };
+            // Making do with the second best, while the best is busy, would only mean moving again.
+            match moves.iter().filter(is_allowed).max() {
+                Some(&Move {
+                    from, to, detour, ..
+                }) => {
+                    if self.order(placement, Some(from), to) && detour == Detour::NewPartner {
+                        reached("directory: a node gets a new partner for the load's sake");
+                        introduced.insert(to);
+                    }
+                }
+                None => left.extend((!moves.is_empty()).then_some(placement)),
+            }
+        }
+        left
+    }
+
+    /// The moves of one copy that would even the load.
     ///
     /// A played world must also even out the played worlds, and not by its number alone. Otherwise an empty node would
     /// take all of a zone's busiest, to match its peers' many sleepers.
-    fn best_move(
-        &self,
-        placement: &Placement,
-        from: NodeId,
-        among_played: Option<&Placer>,
-    ) -> Option<(i64, NodeId)> {
-        let has_rested = !self.survey.lately_moved.contains(&placement.world)
-            && !self.survey.young.contains(&placement.world);
-        if !has_rested && among_played.is_none() {
-            return None;
-        }
-        let (placer, others) = (&self.placer, without(&placement.goal, Some(from)));
-        let (here, weight) = (placer.nodes.get(&from)?, placement.weight);
+    fn good_moves(&self, placement: &Placement, from: NodeId) -> Vec<Move> {
+        let (has_rested, is_played) = (
+            self.has_rested(placement.world),
+            self.is_played(placement.world),
+        );
+        let (placer, weight) = (&self.placer, placement.weight);
+        let Some(here) = placer.nodes.get(&from).filter(|_| has_rested || is_played) else {
+            return Vec::new();
+        };
+        let others = without(&placement.goal, Some(from));
         let neighbours = placer.neighbours(here, &others);
 
-        let evens_played = |placer: &Placer, to| {
-            let (here, there) = (&placer.nodes[&from], &placer.nodes[&to]);
+        let evens_played = |to, tolerance| {
+            let (here, there) = (
+                &self.among_played.nodes[&from],
+                &self.among_played.nodes[&to],
+            );
             // A fleet that has just grown must not wait for its worlds to grow old, or to rest between two moves.
             let is_far_emptier = (there.burden.copies + 1) * 3 <= here.burden.copies * 2;
-            here.gain(there, weight) > 0
+            here.gain(there, weight, tolerance) > 0
                 && here.gain_by_weight(there, weight) >= 0
                 && (has_rested || is_far_emptier && self.survey.newcomers.contains(&to))
         };
         let judge = |(&to, there): (&NodeId, &Site)| {
-            let gain = here.gain(there, weight);
-            let is_better = gain > 0
+            let is_possible = here.gain(there, weight, Detour::None.tolerance()) > 0
                 && !placement.goal.contains(&to)
-                && among_played.is_none_or(|it| evens_played(it, to))
                 && placer.neighbours(there, &others) <= neighbours
-                && placer.strains(there, &others, MOST_PARTNERS) == 0;
-            let can_take =
-                || self.is_welcoming(placement.world, to) && !there.is_too_full_for(weight);
-            (is_better && can_take()).then_some((gain, to))
+                && self.is_welcoming(placement.world, to)
+                && !there.is_too_full_for(weight);
+            let detour = is_possible.then(|| self.detour(to, &others))?;
+            let gain = here.gain(there, weight, detour.tolerance());
+            let is_better = gain > 0 && (!is_played || evens_played(to, detour.tolerance()));
+            is_better.then_some(Move {
+                gain,
+                from,
+                to,
+                detour,
+            })
         };
-        placer.nodes.iter().filter_map(judge).max()
+        placer.nodes.iter().filter_map(judge).collect()
+    }
+
+    pub(super) fn has_rested(&self, world: WorldId) -> bool {
+        !self.survey.lately_moved.contains(&world) && !self.survey.young.contains(&world)
     }
 
     /// Handing over the lead copies nothing, so it comes before any move.
@@ -149,7 +192,7 @@ impl Planner<'_> {
         }
     }
 
-    fn is_at_rest(&self, placement: &Placement) -> bool {
+    pub(super) fn is_at_rest(&self, placement: &Placement) -> bool {
         let is_whole = (placement.goal.iter()).all(|node| !self.survey.absent.contains(node));
         let is_ordered = || (self.plan.orders.iter()).any(|it| it.world == placement.world);
         placement.is_settled() && is_whole && !is_ordered()

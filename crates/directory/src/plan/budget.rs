@@ -83,6 +83,10 @@ impl Budget {
         has_room(&self.fetching, to, 1) && has_room(&self.lending, cargo.primary, LENDING_FACTOR)
     }
 
+    pub(super) fn is_idle(&self, node: NodeId) -> bool {
+        !self.fetching.contains_key(&node)
+    }
+
     pub(super) fn spend(&mut self, cargo: Cargo, to: NodeId) {
         for (spent, node) in [(&mut self.fetching, to), (&mut self.lending, cargo.primary)] {
             let spent = spent.entry(node).or_default();

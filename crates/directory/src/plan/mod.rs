@@ -5,6 +5,8 @@
 
 mod balance;
 mod budget;
+mod cells;
+mod gather;
 mod repair;
 
 use std::cmp::Reverse;
@@ -17,7 +19,8 @@ use reprise_types::{NodeId, WorldId};
 
 use self::budget::Budget;
 pub use self::budget::{move_budget, move_cost};
-use super::placer::Placer;
+use self::cells::Cells;
+use super::placer::{Placer, Site};
 use super::{Placement, Weight, calls};
 use crate::limits::{LEAST_NEWS, ORDERS_PER_PLAN, WAITING_MOVES_PER_PLAN, WEIGHINGS_PER_PLAN};
 
@@ -52,6 +55,8 @@ pub struct Survey {
     pub is_resting: bool,
     /// The copies that make none, or have lately made none.
     pub headway: BTreeMap<(WorldId, NodeId), Headway>,
+    /// Whether the directory's revision places new worlds in cells, so that it pays to move the others there.
+    pub has_cells: bool,
     /// How many large copies a node may be fetching at once. Smaller ones count for less.
     pub moves_per_node: usize,
 }
@@ -95,6 +100,9 @@ struct Planner<'a> {
     tables: &'a Tables,
     survey: &'a Survey,
     placer: Placer,
+    /// The same nodes, with only their played worlds.
+    among_played: Placer,
+    cells: Cells,
     budget: Budget,
     /// How many moves have been found that the budget has no room for.
     waiting: usize,
@@ -110,15 +118,21 @@ impl Plan {
             tables,
             survey,
             placer: Placer::of(tables),
+            among_played: Placer::default(),
+            cells: Cells::default(),
             budget: Budget::new(survey),
             waiting: 0,
             sleepers: BTreeMap::new(),
             plan: Self::default(),
         };
+        let mut placements = Vec::from_iter(super::placements(tables));
+        planner.cells = planner.find_cells(&placements);
         // A world without a primary cannot move, so it must not hold up those that can.
-        let placements = super::placements(tables);
-        let placements = placements.filter(|it| survey.worlds.contains_key(&it.world));
-        let placements: Vec<_> = placements.collect();
+        placements.retain(|it| survey.worlds.contains_key(&it.world));
+        let played = placements
+            .iter()
+            .filter(|it| planner.is_played_game(it.world));
+        planner.among_played = planner.placer.with_only(&Vec::from_iter(played));
         // A voter that is back for a seat which it had lost has its copy already, and needs no order.
         for placement in placements.iter().filter(|it| !it.is_settled()) {
             let cargo = planner.cargo(placement);
@@ -139,6 +153,9 @@ impl Plan {
         planner.spread_primaries(&lasting);
         if may_move {
             planner.balance(&lasting);
+        }
+        if may_move && survey.has_cells && planner.waiting == 0 {
+            planner.gather_strays(&lasting);
         }
 
         let has_more = planner.waiting > 0 || planner.is_done();
@@ -226,6 +243,17 @@ impl Planner<'_> {
             || super::template(self.tables, world).is_some()
     }
 
+    fn is_played_game(&self, world: WorldId) -> bool {
+        world != WorldId::DIRECTORY && self.is_played(world)
+    }
+
+    /// One node of each zone that can take a copy.
+    fn open_zones(&self) -> Vec<&Site> {
+        let open = self.placer.nodes.iter().filter(|it| self.is_open(*it.0));
+        let zones = BTreeMap::from_iter(open.map(|(_, site)| (site.zone(), site)));
+        zones.into_values().collect()
+    }
+
     fn cargo(&self, placement: &Placement) -> budget::Cargo {
         let observed = self.survey.worlds[&placement.world];
         budget::Cargo::new(observed, self.is_played(placement.world))
@@ -243,11 +271,25 @@ impl Planner<'_> {
             self.waiting += 1;
             return false;
         }
-        self.budget.spend(cargo, to);
-        let mut placement = placement.clone();
-        self.placer.reassign(&mut placement, from, to);
-        self.plan.orders.push(placement);
+        self.give_order(placement, &[(from, to)]);
         true
+    }
+
+    /// Each step gives a seat to a node. One that is from no node is new.
+    fn give_order(&mut self, placement: &Placement, steps: &[(Option<NodeId>, NodeId)]) {
+        let (cargo, mut placement) = (self.cargo(placement), placement.clone());
+        for &(from, to) in steps {
+            self.budget.spend(cargo, to);
+            if self.is_played_game(placement.world) {
+                self.among_played.reassign(&mut placement.clone(), from, to);
+            }
+            self.placer.reassign(&mut placement, from, to);
+        }
+        for &(_, to) in steps {
+            self.note_partners(to, &without(&placement.goal, Some(to)));
+        }
+        placement.order += 1;
+        self.plan.orders.push(placement);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The moves that cannot wait: off nodes that are lost or draining, to fill empty seats, and out of a shared zone.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
 use reprise_types::probe::{planted, reached};
@@ -10,7 +10,7 @@ use reprise_types::{NodeId, WorldId};
 use super::{Headway, Planner, without};
 use crate::Placement;
 use crate::limits::MOST_STUCK_COPIES;
-use crate::placer::Site;
+use crate::placer::{Site, priced};
 
 /// What is wrong with a world's goal.
 #[derive(Clone, Copy)]
@@ -26,9 +26,7 @@ enum Defect {
 impl Planner<'_> {
     /// Orders the most urgent repairs that the budget has room for. Returns whether there is any to do.
     pub(super) fn repair(&mut self, placements: &[Placement]) -> bool {
-        let open = self.placer.nodes.iter().filter(|it| self.is_open(*it.0));
-        let zones = BTreeMap::from_iter(open.map(|(_, site)| (site.zone(), site)));
-        let zones = Vec::from_iter(zones.into_values());
+        let zones = self.open_zones();
         let cases = (placements.iter()).filter_map(|it| Some((it, self.defect(it, &zones)?)));
         let mut cases = Vec::from_iter(cases);
         cases.sort_by_cached_key(|(placement, _)| self.urgency(placement));
@@ -128,13 +126,15 @@ impl Planner<'_> {
 
     /// A node that was to leave and still has its seat is best, since it has the world already.
     /// So has a joiner that was given up, and then got further after all. Otherwise a busy node is
-    /// waited for, unless an idle one is as safe. A draining node is the last resort.
+    /// waited for, unless an idle one is as safe, and as near to the world's cell. A draining node is the last resort.
     ///
     /// No cap holds back rows that move, and two voters in one zone could take a write with them. So a world
     /// waits until there is room in the zone that it needs.
     fn refuge(&self, placement: &Placement, from: Option<NodeId>) -> Option<NodeId> {
         let others = without(&placement.goal, from);
-        let candidates = self.placer.candidates(&others, placement.weight);
+        let candidates = self
+            .placer
+            .candidates(&others, placement.weight, usize::MAX);
         let headway = |node| self.headway(placement.world, node);
         let is_stranded = self.is_stranded(placement);
         let candidates = Vec::from_iter(candidates.filter(|&(_, node)| {
@@ -156,25 +156,38 @@ impl Planner<'_> {
             fits && keeps_zones || is_stranded
         });
         let cargo = self.cargo(placement);
-        let best = candidates.min_by_key(|&(score, node)| {
+        let loads = match self.is_played_game(placement.world) {
+            true => &self.among_played,
+            false => &self.placer,
+        };
+        let ranked = Vec::from_iter(candidates.map(|(score, node)| {
             let is_stranger = !placement.seating.voters.contains(&node);
             let risk = (score.neighbours, score.is_full);
             let was_stuck = headway(node).is_some();
             let has_recovered =
                 was_stuck && crate::copy(self.tables, placement.world, node).is_some();
             let is_shunned = was_stuck && !has_recovered;
-            (
+            let safety = (
                 self.must_empty(node),
                 is_stranger,
                 is_shunned,
                 risk,
                 !has_recovered,
                 self.survey.lately_full.contains(&node),
-                !self.budget.has_room(cargo, node),
-                score,
-            )
-        });
-        best.map(|(_, node)| node)
+                score.risk(),
+            );
+            let detour = self.detour(node, &others);
+            let cost = priced(
+                loads.nodes[&node].cost(placement.weight),
+                detour.tolerance(),
+            );
+            (safety, (cost, score), detour, node)
+        }));
+        let &(safety, _, detour, _) = ranked.iter().min()?;
+        let as_good = ranked.iter().filter(|it| it.0 == safety && it.2 <= detour);
+        let best =
+            as_good.min_by_key(|&&(_, cost, _, node)| (!self.budget.has_room(cargo, node), cost));
+        best.map(|it| it.3)
     }
 
     fn is_too_full(&self, placement: &Placement, node: NodeId) -> bool {

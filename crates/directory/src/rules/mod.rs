@@ -73,7 +73,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8], context: Context) -> 
         Rule::Retire => nodes::retire(store, unpack(arguments))?,
         Rule::CreateWorld => {
             let choose = |placer: &Placer, seats| {
-                worlds::with_room(placer, placer.voters_for_new_world(seats, 0, &[]))
+                worlds::with_room(placer, placer.voters_for_new_world(seats, 0, &[], revision))
             };
             return Ok(worlds::create(store, unpack(arguments), 0, choose, revision)?.to_packed());
         }
@@ -138,7 +138,7 @@ pub(super) fn create_for(
 ) -> Ruled<WorldId> {
     let choose = |placer: &Placer, seats| {
         let seats = placer.seats_on_offer().max(seats);
-        let voters = placer.voters_for_new_world(seats, bytes, &lost);
+        let voters = placer.voters_for_new_world(seats, bytes, &lost, revision);
         match is_forced {
             true => Ok(voters),
             false => worlds::with_room(placer, voters),

@@ -185,11 +185,21 @@ impl Moves {
         if nodes.len() < goal.len() {
             return nodes.push(joiner);
         }
-        // One that is of no use goes first, so that the world is no worse off in between.
+        // One that is of no use goes first, and then one in the joiner's zone, so that the world is no worse off in between.
         let peers = &context.host.peers;
+        let zone = |node| {
+            directory::node(context.host.directory.tables(), node)
+                .map(|it| it.sighting.machine.zone)
+        };
         let worth = |node| {
             let can_write = peers.disk_failing_since(node).is_none();
-            (peers.is_up(node), can_write, group.is_keeping_up(node))
+            let keeps_a_zone = zone(node) != zone(joiner);
+            (
+                peers.is_up(node),
+                can_write,
+                group.is_keeping_up(node),
+                keeps_a_zone,
+            )
         };
         let leavers = nodes.iter_mut().filter(|node| !goal.contains(node));
         if let Some(leaver) = leavers.min_by_key(|node| worth(**node)) {

@@ -7,6 +7,7 @@ use reprise_types::{NodeId, Position, WorldId};
 use super::WorldCopy;
 use crate::host::Host;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 
 /// Whether anyone has used a world since it was made, or last slept. Making it is no use, and nor is upkeep.
 #[derive(Default)]
@@ -36,6 +37,13 @@ impl WorldCopy {
         !self.sleep.is_idle() && (self.audience.is_present || is_awaited())
             || host.receivers.contains_key(&world)
             || directory::template(tables, world).is_some()
+    }
+
+    /// Every node has the directory, so its voters watch only each other, which their pings see to.
+    pub(super) fn watch_voters(&self, context: &mut Context<'_>) {
+        if context.world != WorldId::DIRECTORY && self.is_held() && !self.sleep.is_asleep() {
+            context.request(HostRequest::WatchVoters(self.configuration().voters));
+        }
     }
 
     /// A copy that no client reaches knows of them only by what it runs.

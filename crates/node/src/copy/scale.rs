@@ -4,7 +4,9 @@ use reprise_actor::Progress;
 use reprise_directory::Weight;
 use reprise_types::Moment;
 
-use crate::limits::{HEAVY_ROUNDS, HEAVY_WORK_US_PER_S, WEIGHT_SMOOTHING_ROUNDS};
+use crate::limits::{
+    HEAVY_ROUNDS, HEAVY_WORK_US_PER_S, PLAYER_WORK_US_PER_S, WEIGHT_SMOOTHING_ROUNDS,
+};
 
 /// Measures what one copy costs.
 #[derive(Default)]
@@ -26,7 +28,8 @@ impl Scale {
             let elapsed_ms = (now.since(at).as_millis() as u64).max(1);
             let rate = work_us.saturating_sub(before).saturating_mul(1000) / elapsed_ms;
             self.readings = (self.readings + 1).min(WEIGHT_SMOOTHING_ROUNDS);
-            self.work_us_per_s += (rate as f64 - self.work_us_per_s) / self.readings as f64;
+            let with_players = rate + players(progress) as u64 * PLAYER_WORK_US_PER_S;
+            self.work_us_per_s += (with_players as f64 - self.work_us_per_s) / self.readings as f64;
             self.busy_rounds = match rate >= HEAVY_WORK_US_PER_S && is_played(progress) {
                 true => HEAVY_ROUNDS,
                 false => self.busy_rounds.saturating_sub(1),
@@ -50,7 +53,11 @@ impl Scale {
 
 /// A script that fills a world has a connection or two.
 fn is_played(progress: &Progress) -> bool {
-    progress.processes.iter().map(|it| it.2).sum::<usize>() >= 16
+    players(progress) >= 16
+}
+
+fn players(progress: &Progress) -> usize {
+    progress.processes.iter().map(|it| it.2).sum()
 }
 
 #[cfg(test)]
@@ -58,6 +65,17 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn players_weigh_something_even_if_they_only_watch() {
+        let (mut scale, mut progress) = (Scale::default(), Progress::default());
+        progress.processes = vec![(reprise_types::NodeId(1), reprise_types::BootId(1), 300)].into();
+        scale.read(&progress, Moment(0));
+
+        let weight = scale.read(&progress, Moment(1_000_000));
+
+        assert_eq!(weight.work_us_per_s, 300 * PLAYER_WORK_US_PER_S);
+    }
 
     #[test]
     fn a_burst_of_some_seconds_hardly_changes_a_worlds_weight() {

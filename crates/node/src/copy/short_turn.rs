@@ -86,6 +86,9 @@ impl WorldCopy {
         let messages = self.delivery.progress().outside.news();
         (context.shard.activity).count(entries, messages, &mut self.turns.last_count);
         let is_played = self.is_played(context.world, &context.host);
+        if is_review && is_played {
+            self.watch_voters(context);
+        }
         (context.shard.news).end_turn(context.world, is_review, is_played);
         is_review
     }

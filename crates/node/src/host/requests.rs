@@ -8,6 +8,7 @@ use std::ops::Deref;
 use reprise_actor::{Effect, Ending};
 use reprise_replication::Item;
 use reprise_types::input::Input;
+use reprise_types::membership::Seats;
 use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use crate::host::Host;
@@ -29,6 +30,8 @@ pub(crate) enum HostRequest {
     ConfirmDirectorySince(Moment),
     /// Keeps links to this world's voters for a while. In a large fleet, two nodes have no link unless one asks.
     LinkToVoters(WorldId),
+    /// The world is being played, so the death of one of these voters must be noticed as soon as it can be.
+    WatchVoters(Seats),
     /// The copy has added to its world's spool on disk.
     Spooled,
     /// The spool had no room for this segment, which must be sent from memory.
@@ -98,6 +101,9 @@ impl<'a> HostView<'a> {
             HostRequest::LinkToVoters(receiver) => {
                 let earlier = host.receivers.insert(receiver, now + CHANNEL_LINGER);
                 host.are_links_stale |= earlier.is_none();
+            }
+            HostRequest::WatchVoters(voters) => {
+                (voters.nodes()).for_each(|it| host.peers.need_promptly(it, now));
             }
             HostRequest::Spooled => _ = host.spools.add(world),
             HostRequest::SpoolInMemory(segment, share) => {

@@ -36,11 +36,20 @@ impl Lag {
         }
     }
 
-    pub(super) fn on_received(&mut self, sequence: u64, tuning: &Tuning, now: Moment) {
+    /// An answer that has waited for a slow ping does not measure the link.
+    pub(super) fn on_received(
+        &mut self,
+        sequence: u64,
+        is_prompt: bool,
+        tuning: &Tuning,
+        now: Moment,
+    ) {
         let received = self.pings.partition_point(|it| it.0 <= sequence);
         if let Some((_, sent_at)) = self.pings.drain(..received).next_back() {
             self.received_sent_at = Some(sent_at);
-            (self.round_trip).add(now.since(sent_at), tuning.ping_interval, now);
+            if is_prompt {
+                (self.round_trip).add(now.since(sent_at), tuning.ping_interval, now);
+            }
         }
     }
 
@@ -71,7 +80,7 @@ impl Peers {
     /// How much longer than usual to wait for a peer's answer: two round trips, or nothing if the link is near or down.
     pub(crate) fn lag(&self, peer: NodeId, world: WorldId, now: Moment) -> Duration {
         let link = self.links.get(&peer).filter(|it| it.down_since.is_none());
-        let ping = link.and_then(|link| link.lag.pings.front()).map(|it| it.1);
+        let ping = link.and_then(|link| Some(link.lag.pings.front()?.1 + link.cadence.slack()));
         let chunked = link.and_then(|link| link.chunked_messages.waiting_since(world));
         let oldest = ping.into_iter().chain(chunked).min();
         // A ping waits for the peer's next, and that may be late.
@@ -91,13 +100,13 @@ mod tests {
         lag.on_ping(2, true, Moment(490));
         let read = |lag: &Lag, reading| lag.undelayed(Timestamp(reading), expected, Moment(500)).0;
 
-        lag.on_received(1, &Tuning::default(), Moment(500));
+        lag.on_received(1, true, &Tuning::default(), Moment(500));
         assert_eq!(
             [8600, 8400, 9100].map(|it| read(&lag, it)),
             [9000, 8400, 9100]
         );
 
-        lag.on_received(2, &Tuning::default(), Moment(500));
+        lag.on_received(2, true, &Tuning::default(), Moment(500));
         assert_eq!(read(&lag, 8600), 8600);
     }
 
@@ -106,7 +115,7 @@ mod tests {
         let mut lag = Lag::default();
         let read = |lag: &Lag, now| lag.undelayed(Timestamp(8600), Some(Timestamp(9000)), now).0;
         lag.on_ping(1, true, Moment(0));
-        lag.on_received(1, &Tuning::default(), Moment(500));
+        lag.on_received(1, true, &Tuning::default(), Moment(500));
 
         lag.on_ping(2, false, Moment(490));
         assert_eq!(read(&lag, Moment(500)), 9000);
@@ -120,7 +129,7 @@ mod tests {
     fn a_peer_that_owns_up_to_no_ping_takes_only_so_much_memory() {
         let mut lag = Lag::default();
         (1..100_000).for_each(|it| lag.on_ping(it, true, Moment(it as i64)));
-        lag.on_received(0, &Tuning::default(), Moment(500));
+        lag.on_received(0, true, &Tuning::default(), Moment(500));
 
         assert_eq!(lag.pings.len(), MAX_UNRECEIPTED_MESSAGES);
         assert_eq!(lag.pings.front(), Some(&(1, Moment(1))));

@@ -1,10 +1,12 @@
 //! Meeting the process at a link's other end, and sealing what it is sent.
 
 use rand::Rng;
-use reprise_actor::Process;
+use reprise_actor::{Process, Tuning};
 use reprise_types::{FoundingId, Moment, wire};
 
 use super::Link;
+use super::cadence::Urgency;
+use crate::limits::OVERDUE_PINGS;
 use crate::peers::message::{Body, Envelope};
 
 /// Enough for an acknowledgement, or for an entry with a few calls.
@@ -24,6 +26,19 @@ impl Link {
     /// Whether messages may cross it, if it is heard.
     pub(super) fn is_open(&self, founding: Option<FoundingId>) -> bool {
         self.hears_us && founding.is_some() && self.founding == founding
+    }
+
+    /// A link that is down, or has only just come up, is pinged promptly. The second is so that it gets measured.
+    pub(super) fn urgency(&self, tuning: &Tuning, now: Moment) -> Urgency {
+        let is_new = now < self.up_since + tuning.node_lost / 4;
+        if self.down_since.is_some() || is_new || self.cadence.is_needed(now) {
+            return Urgency::Needed;
+        }
+        let due_at = (self.heard_at).map(|it| it + self.cadence.slack());
+        match due_at.is_some_and(|it| now < it + tuning.ping_interval * OVERDUE_PINGS) {
+            true => Urgency::None,
+            false => Urgency::Overdue,
+        }
     }
 
     /// Takes an unknown process for the peer's current one, if it has echoed our challenge.

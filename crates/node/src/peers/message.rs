@@ -63,6 +63,29 @@ pub(crate) enum Body {
     Unfillable(WorldId),
     /// Many worlds' appends and acknowledgements. From revision 8.
     Frame(super::frame::Frame),
+    /// How a ping crosses that [allows](Ping::allows) a longer wait. From revision 8.
+    SlowPing(Ping, Duration),
+}
+
+impl From<Ping> for Body {
+    fn from(ping: Ping) -> Self {
+        match ping.allows {
+            Some(interval) => Self::SlowPing(ping, interval),
+            None => Self::Ping(ping),
+        }
+    }
+}
+
+impl Envelope {
+    /// A slow ping comes out as a ping like any other.
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut envelope: Self = wire::decode(bytes).ok()?;
+        if let Body::SlowPing(ping, interval) = envelope.body {
+            let allows = Some(interval);
+            envelope.body = Body::Ping(Ping { allows, ..ping });
+        }
+        Some(envelope)
+    }
 }
 
 /// A world that is closed to players.
@@ -107,6 +130,9 @@ impl Predecessor {
 /// The one sign of life that all of a node's worlds share.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ping {
+    /// How long the sender will wait for the next ping, if this is a [slow](super::cadence) one.
+    #[serde(skip)]
+    pub allows: Option<Duration>,
     /// A process that the sender does not know yet must echo this to be believed.
     pub challenge: u64,
     pub echo: u64,

@@ -10,6 +10,7 @@
 mod absence;
 pub(crate) mod address_file;
 mod assembly;
+mod cadence;
 pub(crate) mod calendar;
 mod chunking;
 mod congestion;
@@ -34,11 +35,13 @@ use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{
-    BootId, DiskId, FoundingId, Identity, Moment, NodeId, Position, Revision, Timestamp, wire,
+    BootId, DiskId, Features, FoundingId, Identity, Moment, NodeId, Position, Revision, Timestamp,
+    wire,
 };
 
 use self::assembly::Assembly;
 pub(crate) use self::assembly::Part;
+use self::cadence::{Cadence, Round, Urgency};
 use self::chunking::ChunkedMessages;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
@@ -58,6 +61,9 @@ pub(crate) struct Peers {
     /// The callers who crowd this node, which every ping names.
     crowding: Vec<Identity>,
     next_ping: Moment,
+    next_slow_ping: Moment,
+    /// What its last pings said.
+    health: Health,
     started_at: Moment,
     last_awake: Moment,
     /// How long every link at once has lately kept this node waiting.
@@ -101,6 +107,7 @@ struct Link {
     /// When either end was last known to want it.
     wanted_at: Moment,
     owes_ping: bool,
+    cadence: Cadence,
     clock: Option<(Timestamp, Moment)>,
     health: Health,
     crowding: Vec<Identity>,
@@ -134,6 +141,8 @@ impl Peers {
             sent: 0,
             crowding: Vec::new(),
             next_ping: now,
+            next_slow_ping: now,
+            health: Health::default(),
             started_at: now,
             last_awake: now,
             common_wait: Default::default(),
@@ -221,7 +230,9 @@ impl Peers {
                 link.crowding.clone_from(&ping.crowding);
                 let tuning = &self.process.config.tuning;
                 (link.in_flight).on_received(ping.received, tuning.input_retry, now);
-                link.lag.on_received(ping.received, tuning, now);
+                link.cadence.on_pinged(ping.allows, ping.received);
+                let is_prompt = link.cadence.is_prompt();
+                link.lag.on_received(ping.received, is_prompt, tuning, now);
                 let expected = link.clock.map(|(reading, at)| reading + now.since(at));
                 link.clock = Some((link.lag.undelayed(ping.clock, expected, now), now));
                 link.chunked_messages.on_received(ping.received, now);
@@ -313,17 +324,52 @@ impl Peers {
         self.crowding = own;
     }
 
-    pub(crate) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
+    /// `revision` is the directory's.
+    fn begin_round(&mut self, revision: Revision, now: Now) -> Round {
+        let tuning = &self.process.config.tuning;
         let is_due = now.steady >= self.next_ping;
         if is_due {
-            self.next_ping =
-                now.steady + until_next_ping(now, self.process.config.tuning.ping_interval);
+            self.next_ping = now.steady + until_next_ping(now, tuning.ping_interval);
         }
+        let slow_interval = cadence::slow_interval(tuning);
+        let is_slow_due = is_due && now.steady + tuning.ping_interval / 2 >= self.next_slow_ping;
+        if let Some(interval) = slow_interval.filter(|_| is_slow_due) {
+            self.next_slow_ping = now.steady + until_next_ping(now, interval);
+        }
+        Round {
+            is_due,
+            is_slow_due,
+            slow_interval: slow_interval.filter(|_| Features::at(revision).peers_ping_slowly),
+        }
+    }
+
+    /// `revision` is the directory's.
+    pub(crate) fn ping(
+        &mut self,
+        health: Health,
+        revision: Revision,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        let round = self.begin_round(revision, now);
+        let is_news = health.is_news_beside(&std::mem::replace(&mut self.health, health));
+        let lost_digest = self.lost.iter().fold(0, |digest, disk| digest ^ disk.0);
         for (&peer, link) in &mut self.links {
-            if std::mem::take(&mut link.owes_ping) || is_due {
-                let lost_digest = self.lost.iter().fold(0, |digest, disk| digest ^ disk.0);
+            let is_needed = health.votes_in_directory && link.health.votes_in_directory
+                || link.health.revision < revision
+                || link.lost_digest != lost_digest;
+            let urgency = match is_needed {
+                true => Urgency::Needed,
+                false => link.urgency(&self.process.config.tuning, now.steady),
+            };
+            if std::mem::take(&mut link.owes_ping)
+                || is_news && !link.cadence.is_prompt()
+                || link.cadence.is_due(round, urgency)
+            {
+                self.sent += 1;
                 let lost = (link.lost_digest != lost_digest).then(|| self.lost.clone());
-                let ping = Body::Ping(Ping {
+                let ping = Body::from(Ping {
+                    allows: link.cadence.on_ping(self.sent, round, urgency),
                     challenge: link.challenge,
                     echo: link.echo,
                     clock: now.wall,
@@ -335,7 +381,6 @@ impl Peers {
                     received: link.received,
                     crowding: self.crowding.clone(),
                 });
-                self.sent += 1;
                 (link.lag).on_ping(self.sent, link.down_since.is_none(), now.steady);
                 effects.push(Effect::SendPeer(
                     peer,

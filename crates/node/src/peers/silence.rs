@@ -21,6 +21,7 @@ impl Peers {
         let asleep = now.since(self.last_awake + tuning.ping_interval * 2);
         self.last_awake = now;
         let (mut up, mut silent, mut least_wait) = (0, 0, Duration::MAX);
+        let mut hears_slow_peer = false;
         for link in self.links.values_mut() {
             link.heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
             if let Some(heard_at) = link.heard_at.filter(|_| link.down_since.is_none()) {
@@ -28,6 +29,12 @@ impl Peers {
                     .lag
                     .round_trip
                     .timeout(heard_at, Duration::ZERO, tuning);
+                // Its silence shows nothing, but to have heard it shows that this node's network works.
+                if !link.cadence.is_prompt() {
+                    hears_slow_peer |= now < heard_at + timeout;
+                    least_wait = least_wait.min(now.since(heard_at));
+                    continue;
+                }
                 (up, silent) = (up + 1, silent + u32::from(now >= heard_at + timeout));
                 least_wait = least_wait.min(now.since(heard_at).max(link.lag.unanswered_for(now)));
             }
@@ -35,7 +42,7 @@ impl Peers {
         if up > 1 {
             self.common_wait.add(least_wait, COMMON_WAIT_HALF_LIFE, now);
         }
-        self.misses_every_peer = up > 1 && silent == up;
+        self.misses_every_peer = up > 1 && silent == up && !hears_slow_peer;
         if self.misses_every_peer {
             reached("node: a node that misses all its peers suspects itself");
         }
@@ -48,7 +55,9 @@ impl Peers {
             link.heard_at = link.heard_at.filter(|&heard_at| {
                 let least = link.lag.round_trip.timeout(heard_at, common_wait, tuning);
                 let timeouts = (tuning.peer_timeout, least);
-                link.patience.allows(heard_at, timeouts, has_one_peer, now)
+                let silent_from = heard_at + link.cadence.slack();
+                link.patience
+                    .allows(silent_from, timeouts, has_one_peer, now)
             });
 
             let is_up = link.heard_at.is_some() && link.is_open(self.founding);
@@ -70,7 +79,8 @@ impl Peers {
     /// Brings the spacing of writes up to date, and returns it if it has changed. It must follow each round of pings.
     pub(crate) fn review_congestion(&mut self, now: Moment) -> Option<Duration> {
         let tuning = &self.process.config.tuning;
-        let up = || self.links.values().filter(|it| it.down_since.is_none());
+        let is_measured = |it: &&Link| it.down_since.is_none() && it.cadence.is_prompt();
+        let up = || self.links.values().filter(is_measured);
         // The silence of an only peer is as likely its death.
         let counts_silence = up().nth(1).is_some() && !self.misses_every_peer;
         let queue = |link: &Link| {

@@ -10,7 +10,7 @@ use reprise_actor::{Effect, Now, Proposal};
 use reprise_directory::{self as directory, Duty, calls};
 use reprise_types::input::{Action, Check, Input};
 use reprise_types::membership::VoterId;
-use reprise_types::{Moment, NodeId, Position, WorldId, wire};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use crate::fleet::losses::known_lives;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
@@ -37,7 +37,7 @@ impl Replicator {
     ) {
         // A cluster that is founded again with the same secrets may give its id to a voter.
         let row = directory::node(self.host.directory.tables(), reader);
-        let envelope = wire::decode::<Envelope>(bytes).ok();
+        let envelope = Envelope::decode(bytes);
         let Some(mut envelope) = envelope.filter(|it| it.from == reader) else {
             return;
         };
@@ -246,6 +246,7 @@ mod tests {
             ..Health::default()
         };
         let ping = Body::Ping(Ping {
+            allows: None,
             challenge: 0,
             echo: 0,
             clock: Default::default(),

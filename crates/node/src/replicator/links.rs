@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reprise_actor::{Effect, Now, Report, Response, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
-use reprise_types::{Moment, NodeId, Position, WorldId, wire};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use crate::fleet::FleetEvent;
 use crate::fleet::rivals::was_never_alone;
@@ -209,7 +209,7 @@ impl Replicator {
     }
 
     pub(crate) fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
-        if let Ok(envelope) = wire::decode(bytes) {
+        if let Some(envelope) = Envelope::decode(bytes) {
             self.on_envelope(envelope, now, effects);
         }
     }
@@ -299,7 +299,7 @@ impl Replicator {
             }
             Body::Note(note) => self.on_note(from, note, effects),
             Body::Frame(frame) => self.on_frame(from, frame, now, effects),
-            Body::Part(_) => {}
+            Body::Part(_) | Body::SlowPing(..) => {}
         }
     }
 

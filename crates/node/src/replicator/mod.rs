@@ -383,7 +383,8 @@ impl Replicator {
             self.tell_fleet(FleetEvent::Pinging, now, effects);
         }
         self.host.peers.send_parts(now.steady, effects);
-        self.host.peers.ping(health, now, effects);
+        let revision = self.host.directory.revision();
+        self.host.peers.ping(health, revision, now, effects);
     }
 
     fn on_flushed(&mut self, write: u64, now: Now, effects: &mut Vec<Effect>) {

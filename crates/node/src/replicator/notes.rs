@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use reprise_actor::{Effect, Now, ReplicatorEvent, Report};
 use reprise_types::membership::{Succession, VoterId};
 use reprise_types::probe::reached;
-use reprise_types::{Features, NodeId, WorldId, wire};
+use reprise_types::{Features, NodeId, WorldId};
 use reprise_wal::{KeptNote, RecordBody, Recovered};
 
 use crate::host::writes::Writes;
@@ -176,11 +176,11 @@ impl Replicator {
             }
             // What a process sends just before it exits may never arrive.
             (&OwnNote::Sent { sequence, keeper }, ReplicatorEvent::Peer(bytes)) => {
-                if let Ok(Envelope {
+                if let Some(Envelope {
                     from,
                     body: Body::Ping(ping),
                     ..
-                }) = wire::decode(bytes)
+                }) = Envelope::decode(bytes)
                     && from == keeper
                     && ping.received >= sequence
                 {

@@ -1,5 +1,7 @@
 //! Where the directory and the fleet controller's plans put worlds, in a fleet whose moves take no time.
 
+mod cells;
+
 use std::collections::BTreeSet;
 
 use reprise_directory::{
@@ -37,8 +39,13 @@ impl Fleet {
             survey,
         };
         (1..=nodes).for_each(|node| fleet.add_node(node));
+        fleet.create(worlds);
+        fleet
+    }
+
+    fn create(&mut self, worlds: u64) {
         for world in 1..=worlds {
-            fleet.call(calls::create_world(
+            self.call(calls::create_world(
                 &format!("w{world}"),
                 0,
                 Identity::OWNER,
@@ -49,12 +56,11 @@ impl Fleet {
             goal,
             weight,
             ..
-        } in fleet.placements()
+        } in self.placements()
         {
             let primary = goal[0];
-            (fleet.survey.worlds).insert(world, Observed { primary, weight });
+            (self.survey.worlds).insert(world, Observed { primary, weight });
         }
-        fleet
     }
 
     fn add_node(&mut self, node: u64) {

@@ -411,6 +411,7 @@ impl ControllerState {
                 .collect(),
             headway: self.stalls.judge(&self.worlds, host, now),
             moves_per_node: tuning.moves_per_node,
+            has_cells: Features::at(host.directory.revision()).places_worlds_in_cells,
             ..Survey::default()
         };
         let first_seen = (!self.joined_at.is_empty()).then_some(now);
