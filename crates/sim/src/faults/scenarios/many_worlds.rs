@@ -341,6 +341,67 @@ impl Simulation {
         self.finish()
     }
 
+    /// A node with no played world sends few messages, keeps its links, and is soon missed all the same.
+    pub(super) fn bystander_is_pinged_slowly(&mut self) -> Checked {
+        let longest_silence = ms(400);
+        let bystander = self.play_beside_a_bystander()?;
+        let links = |it: &Self| it.machines[bystander.0 as usize - 1].reaches.len();
+        self.glance_until("the bystander to drop its links", |it| links(it) == 3)?;
+        self.run_for(ms(3000))?;
+
+        self.meter = Some(Default::default());
+        let end = self.now() + ms(4000);
+        self.until("a quiet while", |it| it.now() >= end || links(it) < 3)?;
+        let meter = self.meter.take().expect("it was just set");
+        let sent = meter.iter().filter(|it| it.0.0 == bystander);
+        let sent: u64 = sent.map(|it| it.1.0).sum();
+        let prompt_pings = 3 * 200;
+        require!(
+            Promise::Upkeep,
+            sent < prompt_pings / 2 && links(self) == 3,
+            "node {bystander} has sent {sent} messages, and has {} links",
+            links(self)
+        );
+
+        self.switch_off(bystander);
+        self.run_for(longest_silence)?;
+        let name = bystander.to_string();
+        require!(
+            Promise::Progress,
+            self.machines.iter().all(|it| !it.reaches.contains(&name)),
+            "node {bystander} has not been missed after {longest_silence:?}"
+        );
+        self.switch_on(bystander)?;
+        self.finish()
+    }
+
+    /// A zone's loss and return leave strays. One is given two new voters at once, and the first of those crashes.
+    pub(super) fn strays_are_gathered_into_cells(&mut self) -> Checked {
+        self.settings.zones = 3;
+        let tuning = &mut self.settings.tuning;
+        (tuning.repair_grace, tuning.settling_time) = (ms(2000), ms(1000));
+        let world = self.play_beside_sleepers_that_may_move()?;
+        let zone = self.zone_of(self.cast(world)[2]);
+        zone.iter().for_each(|&node| self.switch_off(node));
+        self.play_until(world, "every world to be repaired", |it| it.have_all_left(&zone))?;
+        zone.into_iter().try_for_each(|it| self.switch_on(it))?;
+        self.play_until(world, "every world to be in three zones", |it| {
+            directory::worlds_sharing_a_zone(it.directory()) == 0
+        })?;
+
+        let end = self.now() + ms(4000);
+        while self.now() < end {
+            let stray = directory::placements(self.directory()).find(|it| it.joiners().count() > 1);
+            if let Some(joiner) = stray.and_then(|it| it.joiners().next()) {
+                self.inflict(Fault::Stop(Ending::Crash), joiner, self.now() + ms(300));
+                break;
+            }
+            self.run_for(ms(20))?;
+        }
+        self.until_settled()?;
+        self.finish()
+    }
+
     /// Returns a node that has no part in any world, and is given none.
     fn play_beside_a_bystander(&mut self) -> Checked<NodeId> {
         self.settings.has_quotas = false;

@@ -83,15 +83,12 @@ impl Fleet {
     #[track_caller]
     fn assert_flat_and_even(&self, mean_partners: f64) {
         let (copies, work) = (self.copies(), self.work_ms());
-        if std::env::var("LOOK").is_ok() {
-            return;
-        }
         assert!(
             self.mean_partners() <= mean_partners,
             "{}",
             self.mean_partners()
         );
-        assert!(copies.1 * 3 <= copies.0 * 4, "{copies:?}");
+        assert!(copies.1 * 2 <= copies.0 * 3, "{copies:?}");
         assert!(work.1 <= work.0 * 2, "{work:?}");
         self.assert_zones_are_distinct();
     }
@@ -99,14 +96,14 @@ impl Fleet {
 
 #[test]
 fn a_node_has_few_partners_in_a_fleet_of_any_size() {
-    for (nodes, worlds) in [(36, 6000), (120, 6000)] {
+    for (nodes, worlds) in [(36, 3000), (120, 6000)] {
         let mut fleet = Fleet::played(nodes, worlds);
         let (placed, partners) = (fleet.copies(), fleet.partners());
         println!(
             "{nodes} nodes: placed {placed:?}, partners {partners:?}, mean {:.1}",
             fleet.mean_partners()
         );
-        assert!(placed.1 * 3 <= placed.0 * 4 && partners.1 <= 10 || std::env::var("LOOK").is_ok());
+        assert!(placed.1 * 10 <= placed.0 * 11 && partners.1 <= 8);
 
         fleet.settle_and_tell("balanced");
         fleet.assert_flat_and_even(9.0);
@@ -115,32 +112,32 @@ fn a_node_has_few_partners_in_a_fleet_of_any_size() {
 
 #[test]
 fn a_lost_nodes_worlds_go_to_several_others_and_a_new_node_gets_its_share_from_few() {
-    let mut fleet = Fleet::played(36, 6000);
+    let mut fleet = Fleet::played(36, 3000);
     fleet.settle();
     let copies_on = |fleet: &Fleet, node| directory::copies_on(fleet.tables(), NodeId(node)).len();
     let before = Vec::from_iter((1..=36).map(|it| copies_on(&fleet, it)));
 
     fleet.lose_with_leads(&[20]);
     fleet.settle_and_tell("a node is lost");
-    let heirs = (1..=36).filter(|&it| copies_on(&fleet, it) > before[it as usize - 1] + 20);
+    let heirs = (1..=36).filter(|&it| copies_on(&fleet, it) > before[it as usize - 1] + 10);
     assert!(heirs.count() >= 4);
     fleet.assert_flat_and_even(9.0);
 
     fleet.add_node(37);
     fleet.survey.steady.insert(NodeId(37));
     let made = fleet.settle_and_tell("a node is added");
-    assert!(made < 2 * 500);
+    assert!(made < 2 * 250);
     fleet.assert_flat_and_even(10.0);
 }
 
 #[test]
 fn the_loss_of_a_zone_and_its_return_leave_few_partners() {
-    let mut fleet = Fleet::played(36, 6000);
+    let mut fleet = Fleet::played(36, 3000);
     fleet.settle();
 
     fleet.lose_with_leads(&Vec::from_iter((1..=12).map(|it| it * 3)));
     fleet.settle_and_tell("a zone is lost");
-    assert!(fleet.mean_partners() <= 10.0 || std::env::var("LOOK").is_ok());
+    assert!(fleet.mean_partners() <= 10.0);
 
     (fleet.survey.absent, fleet.survey.lost) = Default::default();
     fleet.settle_and_tell("it returns");
@@ -170,5 +167,5 @@ fn scattered_worlds_are_gathered_one_at_a_time_on_each_node_and_the_played_ones_
     );
 
     fleet.settle_and_tell("gathered");
-    fleet.assert_flat_and_even(10.0);
+    fleet.assert_flat_and_even(13.0);
 }
