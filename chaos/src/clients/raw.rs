@@ -226,6 +226,7 @@ impl Player {
                 | ServerMessage::Pong
                 | ServerMessage::Speaks(_)
                 | ServerMessage::Probed { .. }
+                | ServerMessage::Time { .. }
                 | ServerMessage::CutOff(_)
                 | ServerMessage::Standing(_)
                 | ServerMessage::Nodes(_) => {}

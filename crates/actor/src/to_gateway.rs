@@ -14,7 +14,9 @@ use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
 use reprise_types::protocol::Rows;
 use reprise_types::upgrade::Standing;
-use reprise_types::{Bytes, Error, LogLine, Moment, NodeId, Position, RequestId, WorldId};
+use reprise_types::{
+    Bytes, Error, LogLine, Moment, NodeId, Position, RequestId, Timestamp, WorldId,
+};
 use reprise_world::{Hashes, Notice, QuotaUsage};
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +124,8 @@ pub struct Invitation {
 /// What a run of transactions did, for every gateway to share.
 pub struct Advance {
     pub position: Position,
+    /// The world's time at that position.
+    pub time: Timestamp,
     /// When the first of the transactions was handed to the executor.
     pub waiting_since: Moment,
     /// How much of the time since then went on running them.
@@ -208,6 +212,8 @@ pub struct FailedTimersPage {
 pub struct LaneRound {
     pub lane: LaneId,
     pub position: Position,
+    /// The world's time at that position.
+    pub time: Timestamp,
     pub changes: FeedChanges,
     /// When the first of the changes was handed to the executor.
     pub waiting_since: Moment,

@@ -12,7 +12,7 @@ use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::protocol::HeldRows;
-use reprise_types::{Bytes, Error, Moment, Position, SessionId};
+use reprise_types::{Bytes, Error, Moment, Position, SessionId, Timestamp};
 use reprise_world::Notice;
 
 use crate::{
@@ -66,6 +66,8 @@ pub struct Ran {
     /// Only those for this one's gateways.
     pub notices: Vec<Notice>,
     pub position: Position,
+    /// The world's time at that position.
+    pub time: Timestamp,
     /// When the first of the entries was handed to the executor.
     pub waiting_since: Moment,
     /// How much of the time since then went on running them.

@@ -19,6 +19,7 @@ impl Dialect for TypeScript {
             "World",
             "CallError",
             "RepriseError",
+            "Interpolator",
             "Promise",
             "Record",
             "Uint8Array",

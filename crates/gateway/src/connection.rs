@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket};
+use reprise_actor::{ConnectionId, Effect, LaneId, MAX_SLOTS, Proposal, Ticket};
 use reprise_api::Route;
 use reprise_api::SocketQuery;
 use reprise_auth::only_reads;
@@ -179,6 +179,9 @@ impl Gateway {
             (ClientMessage::Compress, _) if has_greeted => {
                 self.connections[slot].compression.get_or_insert_default();
             }
+            (ClientMessage::Timestamps, _) if has_greeted => {
+                self.connections[slot].outbox.start_timestamps();
+            }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
                 self.remove(slot, true);
@@ -199,7 +202,13 @@ impl Gateway {
                 self.keep_early_view(slot, subscribe, Some(held))?;
             }
             (_, false)
-            | (ClientMessage::Ping | ClientMessage::Probe { .. } | ClientMessage::Compress, _) => {
+            | (
+                ClientMessage::Ping
+                | ClientMessage::Probe { .. }
+                | ClientMessage::Compress
+                | ClientMessage::Timestamps,
+                _,
+            ) => {
                 return Err(out_of_turn());
             }
             (
@@ -245,7 +254,15 @@ impl Gateway {
     }
 
     fn on_probe(&mut self, slot: usize, number: u32) {
-        let time = u64::try_from(self.wall.0).unwrap_or_default();
+        // The welcome came of an entry, so the route has heard a time that was fresh.
+        let time = match &self.connections[slot].stage {
+            Stage::Greeting(_) => 0,
+            Stage::Playing(player) => {
+                let route = self.routes.get(player.world);
+                let since = self.now.since(route.time_heard_at);
+                u64::try_from((route.lanes.get(LaneId::PROMPT).time + since).0).unwrap_or_default()
+            }
+        };
         self.on_ping(slot, &ServerMessage::Probed { number, time });
     }
 

@@ -8,7 +8,7 @@ use reprise_query::{FeedChanges, FeedEvents, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, WorldId};
+use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, Timestamp, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
@@ -23,6 +23,8 @@ use crate::limits::{PREFETCHED_COPIES, SHARED_CHANGE_DIVISOR};
 #[derive(Default)]
 struct Recipients {
     now: Moment,
+    /// The world's time at the batch.
+    time: Timestamp,
     /// Those that had no room, and must be closed.
     full: BTreeSet<usize>,
     /// Those whose writes must be scheduled.
@@ -41,6 +43,7 @@ impl Recipients {
             && (self.full.contains(&slot) || connection.outgrows_room());
         let outbox = &mut connection.outbox;
         outbox.cadence.note_change(self.now);
+        outbox.time = self.time;
         if is_refused || !outbox.has_room_for_changes() {
             self.full.insert(slot);
         } else if add(outbox) {
@@ -52,7 +55,12 @@ impl Recipients {
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
-        self.routes.get(world).position = advance.position;
+        let route = self.routes.get(world);
+        route.position = advance.position;
+        let prompt = route.lanes.get(LaneId::PROMPT);
+        if advance.time > prompt.time {
+            (prompt.time, route.time_heard_at) = (advance.time, self.now);
+        }
         self.note_lag(world, advance);
         self.report_overload(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
@@ -95,9 +103,11 @@ impl Gateway {
         position: Position,
         changes: &FeedChanges,
     ) -> Vec<usize> {
-        let watchers = &self.routes.get(world).lanes.get(lane).watchers;
+        let lane = self.routes.get(world).lanes.get(lane);
+        let watchers = &lane.watchers;
         let mut recipients = Recipients {
             now: self.now,
+            time: lane.time,
             ..Recipients::default()
         };
         let large_bytes = self.process.config.tuning.merge_bytes / SHARED_CHANGE_DIVISOR;

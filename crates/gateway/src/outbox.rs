@@ -10,7 +10,7 @@ use reprise_actor::Rope;
 use reprise_query::EventDelivery;
 use reprise_types::probe::planted;
 use reprise_types::protocol::{ServerMessage, delta};
-use reprise_types::{Bytes, Moment, Position, QueryId, wire};
+use reprise_types::{Bytes, Moment, Position, QueryId, Timestamp, wire};
 use reprise_world::NoticeBody;
 
 use crate::cadence::Cadence;
@@ -22,6 +22,10 @@ pub(super) struct Outbox {
     delta: Rope,
     position: Position,
     told: Position,
+    /// The world's time at the latest change to the view.
+    pub time: Timestamp,
+    /// The last such time that the client was told, in milliseconds, if it has asked for them.
+    told_ms: Option<u64>,
     /// Messages that must follow those changes.
     after: Vec<u8>,
     /// Messages that come before them.
@@ -197,14 +201,44 @@ impl Outbox {
         (self.position, self.told) = (position, position);
     }
 
+    /// Puts the world's time before each later update.
+    pub(super) fn start_timestamps(&mut self) {
+        self.told_ms.get_or_insert(0);
+    }
+
+    /// Dates a change of view that is about to be said. The changes that are waiting keep their own time.
+    pub(super) fn date_swap(&mut self, time: Timestamp) {
+        // `Kept` must come just before the swap, so what is waiting to follow the changes still waits.
+        self.seal_changes();
+        self.time = self.time.max(time);
+        self.write_time();
+    }
+
+    fn write_time(&mut self) {
+        let Some(told_ms) = &mut self.told_ms else {
+            return;
+        };
+        let step_ms = u64::try_from(self.time.0 / 1000).map_or(0, |it| it.saturating_sub(*told_ms));
+        if step_ms > 0 {
+            *told_ms += step_ms;
+            wire::write(self.before.tail_mut(), &ServerMessage::Time { step_ms });
+        }
+    }
+
     fn seal(&mut self) {
+        self.seal_changes();
+        self.before.tail_mut().append(&mut self.after);
+    }
+
+    #[inline]
+    fn seal_changes(&mut self) {
         if self.position > self.told {
+            self.write_time();
             ServerMessage::begin_update(self.before.tail_mut(), self.position, self.delta.len());
             self.before.append(&mut self.delta);
             self.told = self.position;
             self.merged_bytes = 0;
         }
-        self.before.tail_mut().append(&mut self.after);
     }
 
     /// Takes everything as one frame, if there is anything.
@@ -265,6 +299,29 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The steps that come before updates which are made at these times.
+    fn steps(outbox: &mut Outbox, times_us: &[i64]) -> Vec<Option<u64>> {
+        let step = |&time_us: &i64| {
+            outbox.time = Timestamp(time_us);
+            outbox.add(Position(outbox.position.0 + 1), QueryId(0), &[]);
+            match wire::take(&mut &outbox.take_frame(Moment(0))?.joined()[..]) {
+                Ok(ServerMessage::Time { step_ms }) => Some(step_ms),
+                _ => None,
+            }
+        };
+        times_us.iter().map(step).collect()
+    }
+
+    #[test]
+    fn a_client_that_asks_is_told_each_step_of_time_and_loses_nothing_to_rounding() {
+        let mut outbox = Outbox::default();
+        assert_eq!(steps(&mut outbox, &[4000]), [None]);
+
+        outbox.start_timestamps();
+        let told = steps(&mut outbox, &[5000, 5600, 6200, 1000, 56_900]);
+        assert_eq!(told, [Some(5), None, Some(1), None, Some(50)]);
+    }
 
     #[test]
     fn a_held_answer_takes_memory_and_room_until_it_is_written_and_is_no_backlog() {

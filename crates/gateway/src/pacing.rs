@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reprise_actor::{LaneChange, LaneId, LaneRound, MovedFeed, Ticket, ToViews};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, Position, WorldId};
+use reprise_types::{Moment, Position, Timestamp, WorldId};
 
 use super::Gateway;
 use super::outbox::Held;
@@ -29,6 +29,8 @@ pub(super) struct Lanes(Vec<Lane>);
 #[derive(Default)]
 pub(super) struct Lane {
     pub watchers: Watchers,
+    /// The world's time at the last changes that came in it.
+    pub time: Timestamp,
     /// The rest is kept only for a paced lane.
     position: Position,
     /// The connections for which something is held.
@@ -96,6 +98,7 @@ impl Rounds {
 impl Gateway {
     pub(super) fn on_round(&mut self, world: WorldId, round: &LaneRound) {
         let &LaneRound { lane, position, .. } = round;
+        self.routes.get(world).lanes.get(lane).time = round.time;
         self.drop_overrun_watchers(world, lane, round.changes.overrun());
         let mut slots = self.share_changes(world, lane, position, &round.changes);
         if !round.is_paced {

@@ -375,7 +375,12 @@ impl Gateway {
                     request,
                     result: Ok(swap),
                 };
-                self.connections[slot].outbox.say_at(position, &message);
+                let connection = &mut self.connections[slot];
+                if let Some(lane) = connection.player().pace.lane {
+                    let time = self.routes.get(world).lanes.get(lane).time;
+                    connection.outbox.date_swap(time);
+                }
+                connection.outbox.say_at(position, &message);
                 self.hurry(slot);
             }
             Err(error) => {

@@ -52,6 +52,8 @@ pub(super) struct WorldRoute {
     pub is_reported_overloaded: bool,
     /// How far the changes that this gateway has been given go.
     pub position: Position,
+    /// When the prompt lane's time last moved.
+    pub time_heard_at: Moment,
     pub backlog: Backlog,
     pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.

@@ -145,6 +145,7 @@ impl Following {
         };
         let (logs, from) = (std::mem::take(&mut self.queued_changes), self.position);
         (self.position, self.queued_bytes) = (ran.position, 0);
+        self.lanes.time = ran.time;
         self.last_changes.note(&logs, ran.position);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
@@ -159,6 +160,7 @@ impl Following {
         let changes = tables.map(|tables| self.watches.advance(tables, &logs));
         let advance = Advance {
             position: ran.position,
+            time: ran.time,
             waiting_since: ran.waiting_since,
             ran_for: ran.ran_for,
             changes: changes.unwrap_or_default(),
@@ -342,6 +344,7 @@ impl Following {
         if let Some(changes) = changes.filter(|it| !it.is_empty()) {
             let advance = Advance {
                 position: self.position,
+                time: self.lanes.time,
                 waiting_since: now,
                 ran_for: Default::default(),
                 changes,

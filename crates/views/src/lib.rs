@@ -211,6 +211,7 @@ impl ViewActor {
             (FromExecutor::Ran(ran), None) => {
                 let advance = Advance {
                     position: ran.position,
+                    time: ran.time,
                     waiting_since: ran.waiting_since,
                     ran_for: ran.ran_for,
                     changes: Default::default(),

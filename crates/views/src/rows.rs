@@ -172,6 +172,7 @@ mod tests {
             changes: Arc::default(),
             notices: Vec::new(),
             position: Position(1),
+            time: Default::default(),
             waiting_since: rows.spared_until + wait,
             ran_for: Duration::ZERO,
             world_bytes: store.tables().logical_bytes() as usize,

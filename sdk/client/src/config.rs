@@ -18,6 +18,10 @@ pub struct Config {
     pub discover: bool,
     /// Whether to ask a node to compress its updates.
     pub compress: bool,
+    /// Whether to ask for the world's time with each update, which [`Clock::updated_at`](crate::Clock::updated_at)
+    /// gives. Turn it on to interpolate. It is off because it takes 2 to 4 bytes of each update:
+    /// see `journal/decisions/world-clock.md`.
+    pub timestamps: bool,
     /// An admin token, a player's, or the studio's JWT. If it is missing or empty, the client is a new guest.
     pub token: Option<String>,
     /// Where to get another token, when the one that has been in use is refused.
@@ -41,6 +45,7 @@ impl Config {
             nodes: nodes.into_iter().map(Into::into).collect(),
             discover: true,
             compress: true,
+            timestamps: false,
             token: None,
             refresh_token: None,
             authority: None,

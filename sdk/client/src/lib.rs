@@ -25,10 +25,12 @@
 //! ```
 
 mod cache;
+mod clock;
 mod config;
 #[cfg(feature = "driver")]
 mod driver;
 mod expected;
+mod interpolator;
 mod limits;
 mod output;
 mod own_types;
@@ -38,10 +40,12 @@ mod sans_io;
 pub mod typed;
 
 pub use cache::{Cache, CachedTable, LiveResult, RowChange};
+pub use clock::Clock;
 pub use config::{Config, Patience, TokenSource, WaitingListener};
 #[cfg(feature = "driver")]
-pub use driver::{Client, Match};
+pub use driver::{Client, LiveClock, Match};
 pub use expected::{Expected, Shape};
+pub use interpolator::{Blend, Interpolator};
 pub use output::{Event, LinkId, Output, Verdict};
 pub use packed::{PackedRow, PackedValue};
 pub use reprise_types as types;

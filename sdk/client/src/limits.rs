@@ -90,3 +90,8 @@ pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// A fresh token that no node has judged for this long may have run out on the way.
 pub(crate) const TOKEN_FRESH: Duration = Duration::from_secs(3);
+
+/// The estimate of the world's clock loses one part in this many, so that it follows a route that has slowed.
+pub(crate) const CLOCK_SLIP: i64 = 200;
+/// The values that an interpolator keeps. At 60 updates a second, they cover half a second.
+pub(crate) const INTERPOLATED_VALUES: usize = 32;

@@ -89,6 +89,9 @@ namespace Reprise
         /// <summary>Whether a node is keeping the view up to date.</summary>
         public bool IsLive => session.View.IsLive;
 
+        /// <summary>The round trip to the node, and the world's clock as far as the client can tell.</summary>
+        public WorldClock Clock => session.Clock;
+
         /// <summary>How long later calls go on trying. If it is null, they try until they know.</summary>
         public TimeSpan? CallTimeout { get; set; }
 

@@ -106,5 +106,10 @@ namespace Reprise
         public const double RefusedBeforeLosing = 10000;
         /// <summary>The wait before repeating something that was refused, if the node names none.</summary>
         public const double RefusalPause = 50;
+
+        /// <summary>The estimate of the world's clock loses one part in this many, so that it follows a route that has slowed.</summary>
+        public const int ClockSlip = 200;
+        /// <summary>The values that an interpolator keeps. At 60 updates a second, they cover half a second.</summary>
+        public const int InterpolatedValues = 32;
     }
 }

@@ -33,6 +33,12 @@ namespace Reprise
         /// <summary>Whether to ask a node to compress its updates.</summary>
         public bool Compress { get; set; } = true;
 
+        /// <summary>
+        /// Whether to ask for the world's time with each update, which <see cref="WorldClock.UpdatedAt"/> gives. Turn it on
+        /// to interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
+        /// </summary>
+        public bool Timestamps { get; set; }
+
         /// <summary>While an answer is owed, the silence, besides a round trip and a half, after which the client pings.</summary>
         public double PingAfterMs { get; set; } = 80;
 

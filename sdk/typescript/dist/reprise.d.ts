@@ -1,4 +1,18 @@
 // The Reprise client, bundled from sdk/typescript/src. Apache-2.0. Do not edit.
+/** The round trip, and the time that reducers see. Times are milliseconds since 1970, as for `Date`. */
+export interface WorldClock {
+	/** How long the node takes to answer a ping, once a socket has opened. */
+	readonly roundTripMs: number | undefined;
+	/** The world's time at the latest update, if the option `timestamps` is on. */
+	readonly updatedAt: number | undefined;
+	/** The world's time now. It is known once a ping has been answered, or an update has had a timestamp. */
+	now(): number | undefined;
+	/**
+	 * The time to draw others at: `delayMs` before that of an update which comes promptly now. Within a
+	 * session it never goes back. Two of the world's ticks make a good delay.
+	 */
+	renderTime(delayMs: number): number | undefined;
+}
 declare const ERROR_CODES: readonly [
 	"malformed",
 	"unsupported_version",
@@ -316,6 +330,11 @@ export interface Options {
 	discover?: boolean;
 	/** Whether to ask a node to compress its updates. It does unless told not to. */
 	compress?: boolean;
+	/**
+	 * Whether to ask for the world's time with each update, which `clock.updatedAt` gives. Turn it on to
+	 * interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
+	 */
+	timestamps?: boolean;
 	/** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
 	view?: {
 		toString(): string;
@@ -396,6 +415,8 @@ export declare class Client {
 	get position(): number;
 	/** Whether a node is keeping the view up to date. */
 	get isLive(): boolean;
+	/** The round trip to the node, and the world's clock as far as the client can tell. */
+	get clock(): WorldClock;
 	/** The world's tables and reducers as they are now, which may be more than the bindings know. */
 	get schema(): Schema;
 	/** Adds live queries to the view. When this is done, their rows are in the cache. */
@@ -445,6 +466,23 @@ export declare class Client {
 	onClosed(callback: (reason: RepriseError | undefined) => void): Unsubscribe;
 	/** Says goodbye, so that the player leaves the world at once. */
 	close(): void;
+}
+/** Where a thing is: `fraction` of the way between two values. Beyond either end, they are the same. */
+export interface Blend<Value> {
+	from: Value;
+	to: Value;
+	/** From 0 to 1. */
+	fraction: number;
+}
+/** Give it each value with `clock.updatedAt`, and ask it for `clock.renderTime`. */
+export declare class Interpolator<Value> {
+	#private;
+	/** A move takes `maxStepMs` at most. After a longer gap, the thing is taken to have stood still until then. */
+	constructor(maxStepMs: number);
+	/** Adds a value, in place of any that are not earlier. Without a time, as from an older node, it replaces them all. */
+	push(time: number | undefined, value: Value): void;
+	/** There is no answer until it has a value. It never guesses beyond the last, which it gives if the time is unknown. */
+	at(time: number | undefined): Blend<Value> | undefined;
 }
 export interface MatchOptions {
 	/** The URLs of one or more nodes. */

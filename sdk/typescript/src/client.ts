@@ -1,6 +1,7 @@
 // A player's connection to a world, as the game uses it. Generated bindings extend this class.
 
 import { Cache } from "./cache.js";
+import type { WorldClock } from "./clock.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
 import { Query } from "./query.js";
@@ -108,6 +109,11 @@ export class Client {
   /** Whether a node is keeping the view up to date. */
   get isLive(): boolean {
     return this.#session.view.isLive;
+  }
+
+  /** The round trip to the node, and the world's clock as far as the client can tell. */
+  get clock(): WorldClock {
+    return this.#session.clock;
   }
 
   /** The world's tables and reducers as they are now, which may be more than the bindings know. */

@@ -111,3 +111,9 @@ export class CallError extends RepriseError {
     this.outcome = outcome;
   }
 }
+
+/** Throws `bad_arguments` unless this is a time or a length of time. */
+export function checkMs(what: string, value: unknown): void {
+  if (typeof value === "number" && value >= 0) return;
+  throw badArguments(`${what} must be a number of milliseconds, not ${mention(value)}`);
+}

@@ -1,8 +1,10 @@
 // The TypeScript client for Reprise, for browsers and Node. docs/guide/clients.md shows how to use it.
 
 export { type CallOptions, Client, type LiveQuery, type Reducer } from "./client.js";
+export type { WorldClock } from "./clock.js";
 export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
+export { type Blend, Interpolator } from "./interpolator.js";
 export { createMatch, type Match, type MatchOptions } from "./matches.js";
 export type { Columns, Query } from "./query.js";
 export { readRefusal } from "./refusals.js";

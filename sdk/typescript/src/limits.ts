@@ -93,3 +93,8 @@ export const REFUSAL_PAUSE_MS = 50;
 
 /** A fresh token that no node has judged for this long may have run out on the way. */
 export const TOKEN_FRESH_MS = 3000;
+
+/** The estimate of the world's clock loses one part in this many, so that it follows a route that has slowed. */
+export const CLOCK_SLIP = 200;
+/** The values that an interpolator keeps. At 60 updates a second, they cover half a second. */
+export const INTERPOLATED_VALUES = 32;

@@ -32,7 +32,7 @@ internal static class Player
     private const string Worths = "SELECT worth, slot, name FROM piece WHERE zone = 1";
     private static readonly Thread GameThread = Thread.CurrentThread;
     private static World world;
-    private static bool isConfined, isResting;
+    private static bool isConfined, isTimed, isResting;
     private static string spare;
     private static int stall;
 
@@ -81,6 +81,14 @@ internal static class Player
         {
             case "trust": Process.Start("cert-sync", $"--quiet --user {words[0]}").WaitForExit(); break;
             case "confine": isConfined = true; break;
+            case "timed": isTimed = true; break;
+            case "clock":
+                var times = new[] { world.Clock.UpdatedAt, world.Clock.RenderTime(100), world.Clock.Now, world.Clock.RoundTripMs };
+                return times.Select(it => it.HasValue ? ((long)it.Value).ToString() : "-");
+            case "glide":
+                var trail = new Interpolator<int>(100);
+                foreach (var it in new[] { new[] { 100, 0 }, new[] { 150, 10 }, new[] { 1000, 20 } }) trail.Push(it[0], it[1]);
+                return words.Select(time => trail.TryAt(int.Parse(time), out var start, out var end, out var fraction) ? Math.Round(start + (end - start) * fraction).ToString() : "-");
             case "spare": spare = words[0]; break;
             case "stall": stall = int.Parse(words[0]); break;
             case "rest": isResting = true; break;
@@ -143,7 +151,7 @@ internal static class Player
 
     private static async Task<string[]> Connect(string urls, string name, string token, bool isPatient)
     {
-        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token == "empty" ? "" : token, Discover = !isConfined };
+        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token == "empty" ? "" : token, Discover = !isConfined, Timestamps = isTimed };
         if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
         if (spare != null) options.RefreshToken = () => Task.FromResult(spare);
         world = new World(options);

@@ -6,6 +6,7 @@ import WebSocket from "ws";
 import {
   CALLER,
   CallError,
+  Interpolator,
   type Piece,
   RepriseError,
   type Sample,
@@ -48,6 +49,7 @@ const WORTHS = "SELECT worth, slot, name FROM piece WHERE zone = 1";
 let world: World;
 let authority: Buffer | undefined;
 let discover = true;
+let timestamps = false;
 let sockets = 0;
 
 class TrustingSocket extends WebSocket {
@@ -70,6 +72,7 @@ async function connect(urls: string, name: string, token: string, patience: stri
     token: token === "-" ? null : token.replace(/^empty$/, ""),
     patience: patience === "patient" ? PATIENT : {},
     discover,
+    timestamps,
     refreshToken,
     WebSocket: TrustingSocket,
   }).catch((error) => {
@@ -220,6 +223,19 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
     }
     case "confine":
       return void (discover = false);
+    case "timed":
+      return void (timestamps = true);
+    case "clock": {
+      const { clock } = world;
+      const times = [clock.updatedAt, clock.renderTime(100), clock.now(), clock.roundTripMs];
+      return times.map((it) => (it === undefined ? "-" : Math.floor(it)));
+    }
+    case "glide": {
+      const trail = new Interpolator<number>(100);
+      [100, 150, 1000].forEach((time, place) => trail.push(time, place * 10));
+      const blends = words.map((time) => trail.at(Number(time)));
+      return blends.map((it) => it && Math.round(it.from + (it.to - it.from) * it.fraction));
+    }
     case "connect":
       return connect(...(words as [string, string, string, string]));
     case "view":

@@ -75,6 +75,7 @@ impl Running {
                 changes: changes.clone(),
                 notices,
                 position: self.world.position(),
+                time: self.world.time(),
                 waiting_since,
                 ran_for,
                 world_bytes: self.world.tables().logical_bytes() as usize,

@@ -101,6 +101,7 @@ impl Desk {
 fn advance(ms: i64, queued_ms: i64, ran_ms: u32) -> Advance {
     Advance {
         position: Position(1),
+        time: Default::default(),
         waiting_since: Moment((ms - queued_ms - i64::from(ran_ms)) * 1000),
         ran_for: Duration::from_millis(ran_ms.into()),
         changes: Default::default(),

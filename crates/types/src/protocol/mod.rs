@@ -97,6 +97,8 @@ pub enum ClientMessage {
     },
     /// Takes up the [`Compression`] that `Speaks` has offered. It may follow the hello at once.
     Compress,
+    /// Asks for [`ServerMessage::Time`] from now on. For a node that has sent `Speaks`. It may follow the hello at once.
+    Timestamps,
 }
 
 impl ClientMessage {
@@ -212,7 +214,7 @@ pub enum ServerMessage {
     Probed {
         /// Which one.
         number: u32,
-        /// The node's calendar, in microseconds since 1970.
+        /// The world's clock, in microseconds since 1970, or 0 before the welcome.
         time: u64,
     },
     /// Whether this copy has lost touch with its world. While it has, the view stands still and calls
@@ -228,6 +230,12 @@ pub enum ServerMessage {
         position: Position,
         /// All of those rows, as [`sample::Piece`]s.
         pieces: Bytes,
+    },
+    /// The world's time at the `Update` or the `Subscribed` that comes next, for a client that has sent
+    /// `Timestamps`. It is left out if the time has not moved.
+    Time {
+        /// How far it is past the last one on this connection, or else past 1970.
+        step_ms: u64,
     },
 }
 

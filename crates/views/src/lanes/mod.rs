@@ -22,7 +22,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use reprise_actor::metrics::{CopyMeter, LaneUse};
 use reprise_actor::{Effect, GatewayId, LaneId, ReadLimiter, Reader, Ticket, ToViews};
 use reprise_query::{ChangeLog, FeedId, Hurry, Passage};
-use reprise_types::{Moment, Position, TableId};
+use reprise_types::{Moment, Position, TableId, Timestamp};
 
 use self::load::{PromptLoad, Window, costliest};
 pub(crate) use self::round::Request;
@@ -35,6 +35,8 @@ use crate::limits::{
 use crate::watches::Watches;
 
 pub(crate) struct Lanes {
+    /// The world's time at the prompt lane's position, which is where every round goes to.
+    pub(crate) time: Timestamp,
     place: Place,
     seed: u64,
     others: BTreeMap<LaneId, Lane>,
@@ -91,6 +93,7 @@ impl Lanes {
     pub(crate) fn new(place: Place, meter: Arc<CopyMeter>, seed: u64) -> Self {
         meter.lanes.set(place.id, LaneUse::default());
         Self {
+            time: Timestamp::default(),
             place,
             seed,
             others: BTreeMap::new(),
@@ -218,7 +221,7 @@ impl Lanes {
             if is_due {
                 lane.hurry.set(self.is_switch_late);
                 let is_paced = lane.sends_much || now < self.paced_until;
-                let round = lane.next_round(id, &self.place, self.seed, &prompt, now);
+                let round = lane.next_round(id, &self.place, self.seed, &prompt, self.time, now);
                 effects.push(lane.begin(Round { is_paced, ..round }, prompt.watches));
             }
         }
@@ -320,6 +323,7 @@ impl Lane {
         place: &Place,
         seed: u64,
         prompt: &Prompt<'_>,
+        time: Timestamp,
         now: Moment,
     ) -> Round {
         let reader = prompt.reader;
@@ -337,6 +341,7 @@ impl Lane {
             catalog_version: reader.catalog_version,
             from: std::mem::replace(&mut self.position, reader.position),
             to: reader.position,
+            time,
             tables: reader.tables.clone(),
             gateways: self.writing.iter().copied().collect(),
             waiting_since: self.waiting_since.take().unwrap_or(now),

@@ -10,7 +10,7 @@ use reprise_actor::{
 use reprise_query::{ChangeLog, FeedId, Holdings};
 use reprise_store::Tables;
 use reprise_types::probe::reached;
-use reprise_types::{Bytes, ErrorCode, Moment, Position};
+use reprise_types::{Bytes, ErrorCode, Moment, Position, Timestamp};
 
 use crate::Place;
 use crate::audit::FeedAudit;
@@ -42,6 +42,8 @@ pub(super) struct Round {
     pub(super) catalog_version: CatalogVersion,
     pub(super) from: Position,
     pub(super) to: Position,
+    /// The world's time at `to`.
+    pub(super) time: Timestamp,
     /// As they are at `to`.
     pub(super) tables: Tables,
     /// Those that have any of the lane's watchers.
@@ -130,6 +132,7 @@ impl Round {
         let round = Arc::new(LaneRound {
             lane: self.lane,
             position: self.to,
+            time: self.time,
             changes,
             waiting_since: self.waiting_since,
             is_paced: self.is_paced,

@@ -3,6 +3,7 @@
 //! The task owns everything, and a handle sends it closures. So there are no locks, and a callback
 //! may use the client that called it.
 
+mod live_clock;
 mod matches;
 mod rows;
 mod socket;
@@ -19,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::own_types::{check_call, find_reducer};
 use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
+pub use live_clock::LiveClock;
 pub use matches::Match;
 use task::{Command, Task};
 
@@ -31,6 +33,7 @@ type Preparation = Box<dyn FnOnce(&Schema) -> Result<Invocation, Error> + Send>;
 #[derive(Clone, Debug)]
 pub struct Client {
     commands: mpsc::UnboundedSender<Command>,
+    clock: LiveClock,
 }
 
 impl Client {
@@ -44,9 +47,11 @@ impl Client {
         let view = std::mem::take(&mut config.view);
         let (commands, inbox) = mpsc::unbounded_channel();
         let (connected, first_welcome) = oneshot::channel();
-        tokio::spawn(Task::new(config, trust, world, connected).run(inbox));
+        let task = Task::new(config, trust, world, connected);
+        let clock = task.clock.clone();
+        tokio::spawn(task.run(inbox));
 
-        let client = Self { commands };
+        let client = Self { commands, clock };
         let loaded = (!view.is_empty()).then(|| client.set_view(view));
         first_welcome.await.map_err(stopped)??;
         if let Some(loaded) = loaded {
@@ -146,6 +151,11 @@ impl Client {
         let sql = sql.to_owned();
         let result = self.ask(move |task, answer| task.query(sql, freshness, answer));
         async { result.await? }
+    }
+
+    /// The round trip and the world's clock. Any thread can read them without waiting for the client's task.
+    pub fn clock(&self) -> &LiveClock {
+        &self.clock
     }
 
     /// Looks at the cache, the identity, the token or the position, between two updates.

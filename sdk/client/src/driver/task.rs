@@ -9,10 +9,9 @@ use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Error, ErrorCode, Moment, Position, RequestId, Sequence};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
 
-use super::call_back;
 use super::socket::{News, Socket};
+use super::{LiveClock, call_back};
 use crate::{Cache, Config, Core, Event, LinkId, Output, Verdict, ViewChange, WaitingListener};
 
 /// How long the first welcome may take. Once connected, a client never stops looking for a node.
@@ -30,7 +29,7 @@ pub(super) struct Task {
     unopened: Option<String>,
     world: String,
     trust: Trust,
-    started: Instant,
+    pub(super) clock: LiveClock,
     sockets: BTreeMap<LinkId, Socket>,
     /// The last socket to be closed with something to say, which it may still be sending.
     closing: Option<JoinHandle<()>>,
@@ -60,7 +59,7 @@ impl Task {
             unopened: None,
             world: world.to_owned(),
             trust,
-            started: Instant::now(),
+            clock: LiveClock::start(),
             sockets: BTreeMap::new(),
             closing: None,
             news,
@@ -82,7 +81,7 @@ impl Task {
             }
             let give_up_at = self.connected.as_ref().map(|_| self.give_up_at);
             let deadline = self.core.deadline().into_iter().chain(give_up_at).min();
-            let wake_at = self.started + deadline.unwrap_or_default().since(Moment(0));
+            let wake_at = self.clock.started + deadline.unwrap_or_default().since(Moment(0));
             tokio::select! {
                 Some((link, news)) = self.news.recv() => self.hear(link, news),
                 () = tokio::time::sleep_until(wake_at), if deadline.is_some() => {}
@@ -144,7 +143,7 @@ impl Task {
     }
 
     fn now(&self) -> Moment {
-        Moment(0) + self.started.elapsed()
+        self.clock.moment()
     }
 
     fn hear(&mut self, link: LinkId, news: News) {
@@ -191,9 +190,11 @@ impl Task {
                 Output::Event(event) => self.announce(event),
             }
         }
+        self.clock.set(*self.core.clock());
     }
 
     fn announce(&mut self, event: Event) {
+        self.clock.set(*self.core.clock());
         for listener in &mut self.listeners {
             call_back(|| listener(&event, self.core.cache()));
         }

@@ -119,6 +119,7 @@ impl Core {
         let is_owed = link.phase != Phase::Welcomed || awaits_much || self.calls.are_waiting();
         let is_catching_up = awaits_much || !self.view.is_live() || self.calls.are_in_doubt();
         self.watch.set_owed(is_owed, is_catching_up, now);
+        self.clock.round_trip = self.watch.round_trip;
 
         match self.watch.poll(now) {
             Some(Alarm::Ping) => {
@@ -143,6 +144,7 @@ impl Core {
         let opening = link.opened_at.unwrap_or(now).since(link.dialled_at);
         self.watch.restart(opening, now);
         self.watch.set_owed(true, true, now);
+        self.clock.link_began();
         let hello = ClientMessage::Hello {
             version: VERSION,
             token: self.config.token.clone(),
@@ -163,6 +165,11 @@ impl Core {
             && link.compression == Compression::Slots
         {
             self.outbox.send(link.id, &ClientMessage::Compress);
+        }
+        if let Some(link) = self.link.as_ref().filter(|_| self.config.timestamps)
+            && link.node.is_some()
+        {
+            self.outbox.send(link.id, &ClientMessage::Timestamps);
         }
     }
 
@@ -232,7 +239,11 @@ impl Core {
                 self.use_minor_3();
             }
             ServerMessage::Pong | ServerMessage::Standing(_) => {}
-            ServerMessage::Probed { number, .. } => self.watch.probed(number, now),
+            ServerMessage::Probed { number, time } => {
+                self.watch.probed(number, now);
+                self.clock.probed(time, now);
+            }
+            ServerMessage::Time { step_ms } => self.clock.stepped(step_ms, now),
             ServerMessage::CutOff(is_cut_off) => {
                 if let Some(link) = &mut self.link {
                     link.cut_off_at = is_cut_off.then(|| link.cut_off_at.unwrap_or(now));
@@ -296,6 +307,7 @@ impl Core {
         link.phase = Phase::Welcomed;
         if let Claim::Open { .. } = self.claim {
             self.calls.session_began();
+            self.clock.session_began();
         }
         self.claim = Claim::Resume(welcome.session);
         (self.identity, self.shut_out_since) = (Some(welcome.identity), None);

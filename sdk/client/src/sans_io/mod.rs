@@ -29,7 +29,7 @@ use reprise_types::{
 };
 
 use crate::limits::{MAX_EARLY_BYTES, REFUSAL_PAUSE};
-use crate::{Cache, Config, Event, LinkId, Output};
+use crate::{Cache, Clock, Config, Event, LinkId, Output};
 use calls::Calls;
 pub use change::ViewChange;
 use link::{Link, Phase};
@@ -61,6 +61,7 @@ pub struct Core {
     /// How many links there have been. Each one's number is also its attachment to the session.
     links: u32,
     watch: Watch,
+    clock: Clock,
     claim: Claim,
     identity: Option<Identity>,
     /// When a refusal begins to call for another token. None does once a fresh token has been refused.
@@ -98,6 +99,7 @@ impl Core {
             invited_to: None,
             links: 0,
             watch: Watch::new(config.patience, now),
+            clock: Clock::default(),
             claim: new_claim(&mut random),
             identity: None,
             token_stale_at: Some(now),
@@ -191,6 +193,16 @@ impl Core {
     /// Whether a node is keeping the view up to date.
     pub fn is_live(&self) -> bool {
         self.view.is_live()
+    }
+
+    /// The world's clock, as far as the client can tell.
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    /// How long the node takes to answer a ping, once a socket has opened.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.clock.round_trip()
     }
 
     /// Who the client is, once it has been welcomed.

@@ -22,7 +22,7 @@ pub(super) struct Watch {
     stretch: u32,
     calm_since: Moment,
     /// The lower of the last two measurements, so that one lost packet does not count. `None` until a socket has opened.
-    round_trip: Option<Duration>,
+    pub(super) round_trip: Option<Duration>,
     last_measurement: Duration,
     /// How many probes there have been, and when the last was sent if it is unanswered.
     probes: u32,

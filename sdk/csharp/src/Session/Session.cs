@@ -52,6 +52,7 @@ namespace Reprise
             this.callbacks = callbacks;
             nodes = new Nodes(options.Nodes, surroundings.Lot);
             watch = new Watch(options);
+            Clock = new WorldClock(() => Now, () => watch.RoundTrip);
             search = new Search(nodes, watch, Open);
             renewal = new Renewal(options.RefreshToken);
             View = new View(cache, surroundings.RefreshSpread);
@@ -64,6 +65,8 @@ namespace Reprise
         public string Node => link?.Phase == Phase.Welcomed ? link.Node.Url : null;
 
         /// <summary>Milliseconds since the first pump.</summary>
+        public WorldClock Clock { get; }
+
         public double Now => surroundings.Now;
 
         public void Pump()
@@ -185,6 +188,7 @@ namespace Reprise
             link = attempt;
             link.Phase = Phase.Greeted;
             link.BytesReceived = link.Socket.BytesReceived;
+            Clock.LinkBegan();
             watch.Restart(link.OpenedAt - link.DialledAt, Now);
             link.Socket.Send(Encode.Hello(Token, nonce, number, link.Number));
             UseMinor3();
@@ -195,6 +199,7 @@ namespace Reprise
         {
             if (link.Speaks != null) View.MayVouch = true;
             if (link.Speaks?.MayCompress == true && options.Compress) link.Socket.Send(Encode.Compress);
+            if (link.Speaks != null && options.Timestamps) link.Socket.Send(Encode.Timestamps);
         }
 
         /// <summary>The view is asked for behind the hello, which saves a round trip.</summary>
@@ -235,11 +240,18 @@ namespace Reprise
                 case NodeMessage.TakesHashes: View.MayVouch = true; break;
                 case NodeMessage.Kept: View.Kept = Kept.Read(reader); break;
                 case NodeMessage.Speaks: link.Speaks = Speaks.Read(reader); UseMinor3(); break;
-                case NodeMessage.Probed: watch.Probed(Probed.Read(reader).Number, Now); break;
+                case NodeMessage.Probed: ProbeAnswered(Probed.Read(reader)); break;
+                case NodeMessage.Time: Clock.Stepped(reader.Long()); break;
                 case NodeMessage.CutOff: link.CutOffAt = reader.Bool() ? link.CutOffAt ?? Now : (double?)null; break;
                 case NodeMessage.Standing: Standing.Read(reader); break;
                 default: throw RepriseException.Malformed("a message is of an unknown kind");
             }
+        }
+
+        private void ProbeAnswered(Probed answer)
+        {
+            watch.Probed(answer.Number, Now);
+            Clock.Probed(answer.Time);
         }
 
         private void Welcomed(Welcome welcome)
@@ -255,6 +267,7 @@ namespace Reprise
             link.Phase = Phase.Welcomed;
             nodes.Welcomed(link.Node, welcome.Nodes);
             if (number == null) Calls.SessionBegan();
+            if (number == null) Clock.SessionBegan();
             number = welcome.Session;
             Identity = welcome.Identity;
             shutOutSince = lastRoundBegan = null;

@@ -40,6 +40,8 @@ namespace Reprise
 
         public Watch(Options patience) { this.patience = patience; }
 
+        public double? RoundTrip => roundTrip;
+
         public bool IsInDoubt => doubtedAt.HasValue;
 
         /// <summary>How long a node that is alive may take to answer a ping.</summary>

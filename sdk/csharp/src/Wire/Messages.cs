@@ -22,6 +22,7 @@ namespace Reprise
         public static readonly byte[] Goodbye = { 6 };
         public static readonly byte[] Noted = { 7 };
         public static readonly byte[] Compress = { 11 };
+        public static readonly byte[] Timestamps = { 12 };
 
         public static byte[] Probe(long number) => new Writer().Uint(10).Uint(number).ToArray();
 
@@ -63,7 +64,7 @@ namespace Reprise
     internal enum NodeMessage
     {
         Welcome, Update, Reply, Subscribed, Rows, Pong, Closing, Nodes, Upgraded, Spoilt, TakesHashes, Kept,
-        Speaks, Probed, CutOff, Standing, Sampled = 16
+        Speaks, Probed, CutOff, Standing, Sampled, Time
     }
 
     /// <summary>What a node can do for a connection.</summary>
@@ -92,7 +93,7 @@ namespace Reprise
     internal sealed class Probed
     {
         public long Number;
-        /// <summary>The node's calendar, in microseconds since 1970.</summary>
+        /// <summary>The world's clock, in microseconds since 1970, or 0 before the welcome.</summary>
         public long Time;
 
         public static Probed Read(Reader reader) => new Probed { Number = reader.Long(), Time = reader.Long() };

@@ -2,6 +2,7 @@
 // its messages and leaving it.
 
 import type { Cache } from "../cache.js";
+import { Clock } from "../clock.js";
 import { malformed, RepriseError } from "../errors.js";
 import {
   MAX_EARLY_BYTES,
@@ -41,6 +42,11 @@ export interface Options {
   discover?: boolean;
   /** Whether to ask a node to compress its updates. It does unless told not to. */
   compress?: boolean;
+  /**
+   * Whether to ask for the world's time with each update, which `clock.updatedAt` gives. Turn it on to
+   * interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
+   */
+  timestamps?: boolean;
   /** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
   view?: { toString(): string }[] | undefined;
   /**
@@ -57,6 +63,7 @@ export class Session {
   readonly calls = new Calls();
   readonly queries = new Queries();
   readonly view: View;
+  readonly clock = new Clock(() => this.#watch.roundTrip);
   readonly connected = new Signal<[url: string]>();
   readonly disconnected = new Signal<[RepriseError]>();
   readonly waiting = new Signal<[reason: RepriseError, retryInMs: number]>();
@@ -236,6 +243,7 @@ export class Session {
 
     [this.#link, attempt.phase] = [attempt, "greeted"];
     this.#watch.restart(attempt.openedAt - attempt.dialledAt, now);
+    this.clock.linkBegan();
     attempt.send([encode.hello(this.token, this.#claim, attempt.number)]);
     this.#useMinor3(attempt);
   }
@@ -244,6 +252,7 @@ export class Session {
   #useMinor3(link: Link): void {
     if (link.nodeId !== undefined) this.view.mayVouch = true;
     if (link.mayCompress && this.#options.compress !== false) link.send([encode.compress()]);
+    if (link.nodeId !== undefined && this.#options.timestamps) link.send([encode.timestamps()]);
   }
 
   #readAttempt(attempt: Link, frame: Uint8Array): void {
@@ -308,7 +317,10 @@ export class Session {
         link.cutOffAt = message.isCutOff ? Math.min(link.cutOffAt, now) : Infinity;
         return;
       case "probed":
+        this.clock.probed(message.time, now);
         return this.#watch.probed(message.number, now);
+      case "time":
+        return this.clock.stepped(message.stepMs, now);
       case "closing":
         return this.#turnedAway(link, message.error, now);
       case "upgraded":
@@ -355,7 +367,7 @@ export class Session {
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
     this.#nodes.welcomed(link.node, welcome.nodes);
-    if ("nonce" in this.#claim) this.calls.sessionBegan();
+    if ("nonce" in this.#claim) for (const part of [this.calls, this.clock]) part.sessionBegan();
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.#shutOutSince = this.#lastRoundBegan = undefined;

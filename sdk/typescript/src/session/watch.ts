@@ -128,6 +128,10 @@ export class Watch {
     this.#owedSince = isOwed ? (this.#owedSince ?? now) : undefined;
   }
 
+  get roundTrip(): number | undefined {
+    return this.#roundTrip;
+  }
+
   get isInDoubt(): boolean {
     return this.#doubtedAt !== undefined;
   }

@@ -71,6 +71,7 @@ export const encode = {
 
   ping: (): Uint8Array => Uint8Array.of(5),
   probe: (number: number): Uint8Array => new Writer().uint(10).uint(number).finish(),
+  timestamps: (): Uint8Array => Uint8Array.of(12),
   goodbye: (): Uint8Array => Uint8Array.of(6),
   noted: (): Uint8Array => Uint8Array.of(7),
   adopted: (position: number): Uint8Array => new Writer().uint(8).uint(position).finish(),
@@ -130,6 +131,7 @@ export type NodeMessage =
   | { kind: "kept"; kept: Kept }
   | { kind: "speaks"; minor: number; compression: number; node: bigint }
   | { kind: "probed"; number: number; time: bigint }
+  | { kind: "time"; stepMs: number }
   | { kind: "cutOff"; isCutOff: boolean }
   | { kind: "standing"; isRefusing: boolean; unreachable: bigint[] };
 
@@ -180,6 +182,8 @@ export function readMessage(reader: Reader): NodeMessage {
       const [query, position] = [reader.uint(), reader.uint()];
       return { kind: "sampled", query, position, pieces: reader.bytes() };
     }
+    case 17:
+      return { kind: "time", stepMs: reader.uint() };
     default:
       throw malformed("a message is of an unknown kind");
   }

@@ -45,7 +45,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || worker.block_on(ended));
     let (mut player, mut authority, mut discover) = (None, None, true);
-    let mut spare = None;
+    let (mut spare, mut timestamps) = (None, false);
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
@@ -57,6 +57,10 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     discover = false;
                     Ok(Vec::new())
                 }
+                (&["timed"], _) => {
+                    timestamps = true;
+                    Ok(Vec::new())
+                }
                 (&["spare", token], _) => {
                     spare = Some(token.to_owned());
                     Ok(Vec::new())
@@ -65,7 +69,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
-                    config.discover = discover;
+                    (config.discover, config.timestamps) = (discover, timestamps);
                     if let Some(token) = spare.clone() {
                         config = config.refresh_token(move || token.clone());
                     }
@@ -204,6 +208,8 @@ impl Player {
             "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
             "zones" => return self.zones(words[0].replace('+', " ")).await,
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
+            "clock" => return Ok(super::clock::read(world.clock())),
+            "glide" => return Ok(super::clock::glide(words)),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
                 return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
