@@ -172,16 +172,15 @@ impl Gateway {
 
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
-        let has_greeted = self.connections[slot].identity().is_some();
-        match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
-            (ClientMessage::Probe { number }, _) if has_greeted => self.on_probe(slot, number),
-            (ClientMessage::Compress, _) if has_greeted => {
-                self.connections[slot].compression.get_or_insert_default();
-            }
-            (ClientMessage::Timestamps, _) if has_greeted => {
-                self.connections[slot].outbox.start_timestamps();
-            }
+        use ClientMessage::{Compress, Ping, Probe, Timestamps};
+
+        let connection = &mut self.connections[slot];
+        let has_greeted = connection.identity().is_some();
+        match (message, connection.is_playing()) {
+            (Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
+            (Probe { number }, _) if has_greeted => self.on_probe(slot, number),
+            (Compress, _) if has_greeted => _ = connection.compression.get_or_insert_default(),
+            (Timestamps, _) if has_greeted => connection.outbox.start_timestamps(),
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
                 self.remove(slot, true);
@@ -201,14 +200,7 @@ impl Gateway {
             (ClientMessage::Resubscribe(subscribe, held), false) => {
                 self.keep_early_view(slot, subscribe, Some(held))?;
             }
-            (_, false)
-            | (
-                ClientMessage::Ping
-                | ClientMessage::Probe { .. }
-                | ClientMessage::Compress
-                | ClientMessage::Timestamps,
-                _,
-            ) => {
+            (_, false) | (Ping | Probe { .. } | Compress | Timestamps, _) => {
                 return Err(out_of_turn());
             }
             (
