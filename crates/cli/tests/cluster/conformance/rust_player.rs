@@ -44,7 +44,7 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     let worker = builder.enable_all().build().unwrap();
     let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || worker.block_on(ended));
-    let (mut player, mut authority, mut discover) = (None, None, true);
+    let (mut player, mut authority, mut discover) = (None::<Player>, None, true);
     let (mut spare, mut timestamps) = (None, false);
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
@@ -76,6 +76,8 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }
+                (["clock"], Some(player)) => Ok(super::clock::read(player.world.clock())),
+                (["glide", times @ ..], _) => Ok(super::clock::glide(times)),
                 ([command, words @ ..], Some(player)) => player.obey(command, words).await,
                 _ => panic!("cannot `{line}`"),
             }
@@ -208,8 +210,6 @@ impl Player {
             "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
             "zones" => return self.zones(words[0].replace('+', " ")).await,
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
-            "clock" => return Ok(super::clock::read(world.clock())),
-            "glide" => return Ok(super::clock::glide(words)),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
                 return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
