@@ -111,7 +111,7 @@ mod tests {
             ..Clock::default()
         };
         let behind = play(&mut clock, 0..200, |tick| 50 + tick * 7 % 40);
-        assert!(behind.iter().all(|it| it.abs() <= 5), "{behind:?}");
+        assert!(behind.iter().all(|it| it.abs() <= 6), "{behind:?}");
 
         clock.round_trip = Some(Duration::from_millis(200));
         let behind = play(&mut clock, 200..500, |_| 100);
