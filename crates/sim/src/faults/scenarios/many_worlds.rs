@@ -383,9 +383,9 @@ impl Simulation {
         let world = self.play_beside_sleepers_that_may_move()?;
         let zone = self.zone_of(self.cast(world)[2]);
         zone.iter().for_each(|&node| self.switch_off(node));
-        self.play_until(world, "every world to be repaired", |it| it.have_all_left(&zone))?;
+        self.glance_until("every world to be repaired", |it| it.have_all_left(&zone))?;
         zone.into_iter().try_for_each(|it| self.switch_on(it))?;
-        self.play_until(world, "every world to be in three zones", |it| {
+        self.glance_until("every world to be in three zones", |it| {
             directory::worlds_sharing_a_zone(it.directory()) == 0
         })?;
 
