@@ -1,5 +1,6 @@
 # Run by `promtool test rules`. These are the rules that are easy to get wrong.
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 tests:
   - name: a rebuild is noticed although its counter has only just appeared, and is then forgotten
     interval: 1m
@@ -149,3 +150,15 @@ tests:
             exp_annotations: { summary: burst keeps changing its primary }
           - exp_labels: { severity: warning, world: both }
             exp_annotations: { summary: both keeps changing its primary }
+
+  - name: a tick that keeps failing pages within a minute, and one that failed for a moment does not
+    interval: 15s
+    input_series:
+      - { series: 'reprise_world_failing_timers{world="west", instance="a"}', values: 0x4 1x8 }
+      - { series: 'reprise_world_failing_timers{world="east", instance="a"}', values: 0x7 1 0 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TimerKeepsFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, world: west }
+            exp_annotations: { summary: A repeating timer keeps failing in west }

@@ -1,6 +1,7 @@
 # Alert rules for Prometheus. docs/operate/monitoring.md says what to do about each.
 groups:
   - name: reprise
+    interval: 15s
     rules:
       - alert: NodeDown
         expr: up{job="reprise"} == 0
@@ -120,6 +121,13 @@ groups:
         expr: time() - max by (world) (reprise_world_outbox_oldest_timestamp_seconds > 0) > 600
         labels: { severity: warning }
         annotations: { summary: "Something has waited for ten minutes in the outbox of {{ $labels.world }}" }
+
+      # With a scrape and an evaluation every 15 s, this rings within 45 s.
+      - alert: TimerKeepsFailing
+        expr: max by (world) (reprise_world_failing_timers) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "A repeating timer keeps failing in {{ $labels.world }}" }
 
       - alert: TimersFailed
         expr: max by (world) (reprise_world_failed_timers) > 0

@@ -63,6 +63,9 @@ function health(pulse, { name, voters, joining }) {
   if (voters.some((it) => pulse.refusing.has(it))) return [2, "warm", "unknown"];
   if (serving === 0) return [3, "bad", "down"];
   if (any("world_disputed")) return [3, "bad", "copies differ"];
+  if (readings.some((it) => it?.value("world_failing_timers", name) > 0)) {
+    return [3, "bad", "a timer keeps failing"];
+  }
   if (serving < wanted) return [2, "warm", `${serving} of ${wanted} copies`];
   return any("world_archive_failing") ? [1, "warm", "archive failing"] : [0, "good", "healthy"];
 }

@@ -18,7 +18,7 @@ const REDUCER_KEYS = {
 };
 
 export function world(pulse, name) {
-  const figures = make("div.figures");
+  const [alarms, figures] = [make("div.alarms"), make("div.figures")];
   const [rate, latency] = [make("div"), make("div")];
   const [copies, reducers] = [
     make("div.scroll"),
@@ -37,6 +37,7 @@ export function world(pulse, name) {
       figure("of a core, in reducers", format.percent(now.work)),
       figure("in rows and indexes", format.weight(pulse.failure ? NaN : listed?.bytes)),
     );
+    refresh(alarms, ...failures([...statuses.values()]));
     refresh(rate, plot([line("a second", "warm", "rate")], format.rate));
     const quantiles = [line("p99", "cool", "tail"), line("median", "good", "median")];
     refresh(latency, plot(quantiles, format.span));
@@ -64,8 +65,29 @@ export function world(pulse, name) {
     card("Transactions", rate),
     card("Time to answer a call", latency),
   );
-  const element = [figures, plots, card("Copies", copies), card("Reducers", reducers.element)];
-  return { element, update };
+  const tables = [card("Copies", copies), card("Reducers", reducers.element)];
+  return { element: [alarms, figures, plots, ...tables], update };
+}
+
+/** What keeps failing while every copy is well: repeating timers, and HTTP calls. */
+function failures(statuses) {
+  const first = (part) => statuses.map((it) => it[part]).find((it) => it?.length > 0);
+  const [timers, calls] = [first("failing_timers"), first("failing_calls")];
+  const error = (it) => [badge("bad", "failing"), make("small", it.error)];
+  const timerColumns = {
+    Reducer: (it) => make("b", it.reducer),
+    "Failures in a row#": (it) => format.whole(it.failures),
+    "Last error": error,
+  };
+  const callColumns = {
+    To: (it) => make("b", it.to),
+    "Attempts#": (it) => format.whole(it.attempts),
+    "Last error": error,
+  };
+  return [
+    timers && card("Repeating timers that keep failing", table(timerColumns, timers)),
+    calls && card("HTTP calls that are being tried again", table(callColumns, calls)),
+  ].filter(Boolean);
 }
 
 function copyTable(pulse, world, nodes, statuses) {

@@ -82,6 +82,18 @@ pub enum Report {
     Throttled { world: WorldId, offence: String },
     /// A timer's reducer has failed, and the world keeps the timer's row.
     TimerFailed { world: WorldId, reducer: String },
+    /// A repeating timer has failed several times in a row.
+    TimerKeepsFailing {
+        world: WorldId,
+        reducer: String,
+        error: String,
+    },
+    /// An HTTP call has failed and will be tried again. No other for that destination was failing.
+    HttpCallFailing {
+        world: WorldId,
+        destination: String,
+        error: String,
+    },
     /// A world has had no room for all its failed timers, and has lost so many in its life.
     TimersDiscarded { world: WorldId, discarded: u64 },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
@@ -203,12 +215,14 @@ impl Report {
             | Self::Rebuilding { .. }
             | Self::CorruptInput { .. }
             | Self::TimersDiscarded { .. }
+            | Self::TimerKeepsFailing { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::TemplateFailed { .. } | Self::SnapshotFailed { .. } | Self::SetAside { .. } => {
                 Severity::Warning
             }
             Self::Throttled { .. }
             | Self::TimerFailed { .. }
+            | Self::HttpCallFailing { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
             } => Severity::Warning,
@@ -343,6 +357,20 @@ impl fmt::Display for Report {
             Self::Outdated { shortfall, .. } => write!(out, "stopped: {shortfall}"),
             Self::Disputed { .. } => out.write_str(DISPUTED),
             Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
+            Self::TimerKeepsFailing { reducer, error, .. } => {
+                write!(
+                    out,
+                    "a repeating timer of `{reducer}` keeps failing: {error:?}"
+                )
+            }
+            Self::HttpCallFailing {
+                destination, error, ..
+            } => {
+                write!(
+                    out,
+                    "a call to {destination:?} will be tried again: {error:?}"
+                )
+            }
             Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
             Self::Throttled { offence, .. } => write!(out, "throttling: {offence}"),
             Self::Overloaded { is_refusing, .. } => match is_refusing {

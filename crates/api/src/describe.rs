@@ -1,5 +1,6 @@
 //! The JSON of the HTTP API's answers.
 
+use reprise_actor::Role;
 use reprise_directory as directory;
 use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::upgrade::{Stage, Standing};
@@ -109,6 +110,9 @@ impl Api<'_> {
         let shown = state.filter(|_| requester.is_owner());
         let (hashes, room) = shown.map(|(_, hashes, room)| (hashes, room)).unzip();
         let config = &self.process.config;
+        let meter =
+            (world.filter(|_| requester.is_owner())).map(|it| self.process.metrics.meter(it));
+        let primarys_meter = meter.as_ref().filter(|_| status.role == Role::Primary);
         json!({
             "nonce": nonce,
             "unconfirmed_nonce": unconfirmed_nonce,
@@ -139,6 +143,11 @@ impl Api<'_> {
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(route.upgrade()).map(upgrade),
             "outbox": shown.and(world).map(|it| crate::outside::summary(&self.process.metrics.meter(it).outside())),
+            "failing_timers": meter.as_ref().map(|it| it.repeats().describe_failing()),
+            "failing_calls": primarys_meter.map(|it| {
+                let outside = it.outside();
+                it.failed_attempts().describe(&outside)
+            }),
             "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
         })
     }

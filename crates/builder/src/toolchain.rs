@@ -28,7 +28,8 @@ impl Toolchain {
                 return debian::toolchain(sysroot);
             }
             let mut add = Command::new("rustup");
-            system::run(add.args(["target", "add", TARGET]).current_dir(folder))
+            add.args(["target", "add", TARGET]).current_dir(folder);
+            system::install("Rust's WebAssembly target", &mut add)
                 .with_context(|| format!("Rust needs its {TARGET} target to build modules"))?;
         }
         Ok(Self {

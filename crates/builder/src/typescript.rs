@@ -20,6 +20,8 @@ const ENGINE: &[u8] = include_bytes!("../../../sdk/typescript-module/engine/engi
 const BUNDLER: &str = include_str!("../../../sdk/typescript-module/bundle.js");
 /// The bundler's exit code when the project has no esbuild.
 const NOT_INSTALLED: i32 = 69;
+/// A script that has this word needs the revision that tells a call its budget.
+const BUDGET_METHOD: &[u8] = b"budgetLeft";
 
 macro_rules! sdk_files {
     ($($path:literal)*) => {
@@ -45,8 +47,9 @@ pub(crate) fn build(folder: &Path) -> Result<Built> {
     let read = |name| fs::read(bundled.path().join("out").join(name));
     let mut inputs: Vec<PathBuf> = serde_json::from_slice(&read("inputs.json")?)?;
     inputs.push("package.json".into());
+    let script = read("script")?;
     Ok(Built {
-        wasm: link(&declared_resources(folder)?, &read("script")?),
+        wasm: link(&declared_resources(folder, &script)?, &script),
         inputs: inputs.iter().map(|it| folder.join(it)).collect(),
     })
 }
@@ -89,7 +92,8 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     if ended.status.code() == Some(NOT_INSTALLED) && project.join("package.json").is_file() {
         let mut npm = Command::new(if cfg!(windows) { "npm.cmd" } else { "npm" });
         npm.args(["install", "--include=dev", "--no-audit", "--no-fund"]);
-        system::run(npm.current_dir(project))?;
+        npm.arg("--loglevel=http").current_dir(project);
+        system::install("the project's packages with npm", &mut npm)?;
         ended = run()?;
     }
     ensure!(
@@ -101,8 +105,8 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     Ok(home)
 }
 
-/// The declarations under `reprise` in the project's `package.json`.
-fn declared_resources(project: &Path) -> Result<Vec<u8>> {
+/// The declarations under `reprise` in the project's `package.json`, and the one that its script implies.
+fn declared_resources(project: &Path, script: &[u8]) -> Result<Vec<u8>> {
     #[derive(Deserialize)]
     struct Manifest {
         #[serde(default)]
@@ -110,6 +114,12 @@ fn declared_resources(project: &Path) -> Result<Vec<u8>> {
     }
 
     let (path, mut declarations) = (project.join("package.json"), Vec::new());
+    if script
+        .windows(BUDGET_METHOD.len())
+        .any(|it| it == BUDGET_METHOD)
+    {
+        declarations.extend(resources::READS_BUDGET.declare(1));
+    }
     if !path.is_file() {
         return Ok(declarations);
     }
@@ -120,7 +130,7 @@ fn declared_resources(project: &Path) -> Result<Vec<u8>> {
     for (name, amount) in manifest.reprise {
         let resource = resources::ALL
             .iter()
-            .find(|it| it.name == name)
+            .find(|it| it.name == name && it.number != resources::READS_BUDGET.number)
             .with_context(|| {
                 format!(
                     "{} declares `{name}`; a module may declare `memory_mib`, `prepare_ms` and `updates_per_s`",
@@ -139,4 +149,21 @@ fn link(declarations: &[u8], script: &[u8]) -> Vec<u8> {
     }
     append_section(&mut wasm, abi::SCRIPT_SECTION, script);
     wasm
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_script_that_asks_for_its_budget_declares_that() {
+        let folder = TempDir::new().unwrap();
+        let declared = |script: &[u8]| declared_resources(folder.path(), script).unwrap();
+
+        assert_eq!(declared(b"tx.random()"), [0_u8; 0]);
+        assert_eq!(
+            declared(b"tx.budgetLeft()"),
+            resources::READS_BUDGET.declare(1)
+        );
+    }
 }

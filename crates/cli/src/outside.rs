@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Repeat, Request, Target, path_step};
 use crate::output::{Output, list, plain, table};
+use crate::requests::Status;
 
 /// More than a node takes, so that it is the node that refuses.
 const MAX_SECRET_BYTES: u64 = 64 << 10;
@@ -37,7 +38,7 @@ pub(crate) struct Senders {
   reprise outbox show --world meadow
   reprise outbox release --world meadow")]
 pub(crate) enum Outbox {
-    /// Show what waits, and the outcomes whose reducers failed
+    /// Show what waits, why a call is failing, and the outcomes whose reducers failed
     Show(Target),
     /// Send nothing more until it is released
     Hold(Target),
@@ -198,7 +199,12 @@ impl Outbox {
             Self::Retry(failed) => failed.order("retry", &target)?,
             Self::Drop(failed) => failed.order("drop", &target)?,
         }
-        let answer = describe(&target)?;
+        let mut answer = describe(&target)?;
+        let is_call = |it: &Value| plain(&it["to"]).contains("://");
+        answer["failing_calls"] = match list(&answer["queues"]).iter().any(is_call) {
+            true => Status::failing_calls(target),
+            false => json!([]),
+        };
         output.show(&answer, || {
             let counts = [
                 "held",
@@ -215,6 +221,10 @@ impl Outbox {
                 parts.extend(
                     (!items.is_empty()).then(|| table(&["id", "to", "what", "value", last], items)),
                 );
+            }
+            let failing = list(&answer["failing_calls"]);
+            if !failing.is_empty() {
+                parts.push(table(&["id", "to", "attempts", "error"], failing));
             }
             parts.join("\n\n")
         })

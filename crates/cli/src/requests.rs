@@ -97,8 +97,22 @@ impl Status {
             Some(format!("\n{node}: the archive is failing: {alarm}"))
         });
         output.show(&Value::Null, || {
-            table(&columns, &copies) + &String::from_iter(alarms)
+            table(&columns, &copies) + &String::from_iter(alarms.chain(failures(&copies)))
         })
+    }
+
+    /// The HTTP calls that are being tried again. Only the primary knows, so there are none if it cannot be asked.
+    pub(crate) fn failing_calls(target: Target) -> Value {
+        let status = Self { target };
+        let listed = status
+            .target
+            .send(Request::get("copies"))
+            .unwrap_or_default();
+        let holders = list(&listed["copies"]).iter().map(|it| plain(&it["url"]));
+        let urls = status.target.cluster.urls.iter().cloned().chain(holders);
+        let mut answers =
+            urls.filter_map(|url| Some(status.ask(&url).ok()?["failing_calls"].take()));
+        answers.find(Value::is_array).unwrap_or_else(|| json!([]))
     }
 
     fn ask(&self, url: &str) -> Result<Value, Refusal> {
@@ -142,4 +156,27 @@ impl Failover {
             format!("node {primary} is the primary in epoch {epoch}")
         })
     }
+}
+
+/// A line for each repeating timer that keeps failing, and for the oldest HTTP call that does.
+fn failures(copies: &[Value]) -> Vec<String> {
+    let first = |part: &str| {
+        copies
+            .iter()
+            .map(|it| list(&it[part]))
+            .find(|it| !it.is_empty())
+    };
+    let timers = first("failing_timers")
+        .unwrap_or_default()
+        .iter()
+        .map(|it| {
+            let [reducer, count, error] =
+                ["reducer", "failures", "error"].map(|key| plain(&it[key]));
+            format!("\na repeating timer of `{reducer}` has failed {count} times in a row: {error}")
+        });
+    let call = first("failing_calls").map(|it| {
+        let [to, error] = ["to", "error"].map(|key| plain(&it[0][key]));
+        format!("\na call to {to} is being tried again: {error}")
+    });
+    timers.chain(call).collect()
 }

@@ -4,6 +4,7 @@
 mod cells;
 mod limits;
 mod page;
+mod repeats;
 pub mod traffic;
 mod work;
 
@@ -11,6 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use self::cells::{Count, Histogram};
 pub use self::page::{Family, Page};
+pub use self::repeats::Repeats;
 pub use self::traffic::Traffic;
 pub use self::work::Work;
 

@@ -167,6 +167,9 @@ impl Module {
 
     /// The first revision that has all that it uses.
     pub fn revision(&self) -> Revision {
+        if self.resources.reads_budget || self.imports("budget_left") {
+            return Features::SINCE.tells_budget;
+        }
         if self.resources.updates_per_s.is_some() {
             return Features::SINCE.declared_update_rate;
         }
@@ -190,8 +193,7 @@ impl Module {
         if self.schema.connect_takes_account() {
             return Features::SINCE.connect_takes_account;
         }
-        let mut imports = self.linked.module().imports();
-        match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
+        match self.imports("scan_box") || self.imports("count_range") {
             true => Features::SINCE.box_scans,
             false => Revision::FIRST,
         }
@@ -212,10 +214,11 @@ impl Module {
     }
 
     pub(crate) fn imports_outside(&self) -> bool {
-        self.linked
-            .module()
-            .imports()
-            .any(|it| it.name() == "outside")
+        self.imports("outside")
+    }
+
+    fn imports(&self, name: &str) -> bool {
+        self.linked.module().imports().any(|it| it.name() == name)
     }
 
     /// Whether the count of its depth is sure to stop it before the native stack runs out.

@@ -17,6 +17,7 @@ pub(crate) struct Resources {
     memory_mib: Option<u32>,
     prepare_ms: Option<u32>,
     pub(crate) updates_per_s: Option<u32>,
+    pub(crate) reads_budget: bool,
 }
 
 impl Resources {
@@ -46,11 +47,12 @@ impl Resources {
                 "the module declares `{name}` twice"
             );
         }
-        let [memory_mib, prepare_ms, updates_per_s] = amounts;
+        let [memory_mib, prepare_ms, updates_per_s, reads_budget] = amounts;
         Ok(Self {
             memory_mib,
             prepare_ms,
             updates_per_s,
+            reads_budget: reads_budget.is_some(),
         })
     }
 

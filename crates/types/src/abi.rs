@@ -159,6 +159,9 @@ pub mod host {
         /// The session that the call is made in or about, or 0 if there is none.
         pub fn session() -> u64;
 
+        /// The whole nominal microseconds that are left of the call's budget.
+        pub fn budget_left() -> u32;
+
         /// Ends the sessions of the player whose 16 little-endian bytes are at `player`, if the
         /// transaction commits. Their clients are given the text as the reason.
         pub fn end_sessions(player: *const u8, text: *const u8, length: u32);

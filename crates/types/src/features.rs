@@ -50,6 +50,8 @@ features! {
     declared_resources: 6,
     /// A module may declare how often its players are written to.
     declared_update_rate: 8,
+    /// A module may ask how much of a call's budget is left.
+    tells_budget: 8,
     /// A table may have over 64 columns.
     wide_tables: 6,
     /// The message of a call that runs out of budget says where it was, and what the work went on.

@@ -36,8 +36,14 @@ pub const UPDATES_PER_S: Resource = Resource {
     name: "updates_per_s",
     most: 1000,
 };
+/// That an interpreter's script asks what is left of its budget, which its imports cannot show. The builder declares it.
+pub const READS_BUDGET: Resource = Resource {
+    number: 3,
+    name: "reads_budget",
+    most: 1,
+};
 /// Every resource, by its number.
-pub const ALL: [Resource; 3] = [MEMORY_MIB, PREPARE_MS, UPDATES_PER_S];
+pub const ALL: [Resource; 4] = [MEMORY_MIB, PREPARE_MS, UPDATES_PER_S, READS_BUDGET];
 
 impl Resource {
     /// The bytes that declare this amount.

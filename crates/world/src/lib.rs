@@ -38,6 +38,8 @@ pub use game::import_columns;
 pub use game::{FailedTimers, KeptTimer};
 pub use guests::{GuestBytes, GuestNews};
 pub use inputs::{attempt_of, hash_of_action};
-pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};
+pub use output::{
+    Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Repeat, Run, Transaction,
+};
 pub use reprise_sandbox::{Event, HostFault};
 pub use world::{Hashes, World};

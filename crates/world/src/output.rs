@@ -3,15 +3,16 @@
 use std::any::Any;
 use std::iter::once_with;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_sandbox::{Event, Finished};
-use reprise_store::Change;
 use reprise_store::free_unusual_room;
+use reprise_store::{Change, Row};
 use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
-    Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
-    TableId, Timestamp, Type,
+    Answer, Bytes, Error, Failure, Identity, LogLine, Position, ReducerId, Schema, Sequence,
+    SessionId, TableId, Timestamp, Type,
 };
 
 use crate::limits::MAX_PART_BYTES;
@@ -39,6 +40,8 @@ pub struct Output {
     pub pauses: Vec<Pause>,
     /// The reducer of each timer that failed and has been kept.
     pub failed_timers: Vec<ReducerId>,
+    /// Each run of a timer that repeats.
+    pub repeats: Vec<Repeat>,
     /// How many timers fired.
     pub timers_fired: u32,
     /// The bytes of the rows, events, results and log lines of the latest
@@ -155,6 +158,21 @@ pub struct Run {
     pub rows_written: u32,
 }
 
+/// One run of a timer that repeats.
+#[derive(Clone, Debug)]
+pub struct Repeat {
+    /// Its table.
+    pub table: TableId,
+    /// What ran.
+    pub reducer: ReducerId,
+    /// Its row, as the reducer was given it.
+    pub row: Row,
+    /// How long after it was due it was given its time.
+    pub lateness: Duration,
+    /// Why it was rolled back, if it was.
+    pub failure: Option<Box<Failure>>,
+}
+
 /// A transaction that did enough work to be worth reporting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
@@ -236,6 +254,8 @@ impl Output {
         self.refusals.clear();
         self.pauses.clear();
         self.failed_timers.clear();
+        self.repeats.clear();
+        free_unusual_room(&mut self.repeats);
     }
 
     #[inline(always)]

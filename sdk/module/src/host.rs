@@ -81,6 +81,11 @@ pub(crate) fn session() -> Option<u64> {
     Some(unsafe { imports::session() }).filter(|&id| id != 0)
 }
 
+pub(crate) fn budget_left_us() -> u32 {
+    // SAFETY: it takes no pointer.
+    unsafe { imports::budget_left() }
+}
+
 pub(crate) fn end_sessions(player: Identity, reason: &str) {
     let player = player.0.to_le_bytes();
     // SAFETY: each pointer is good for its length.
@@ -305,6 +310,7 @@ mod imports {
     absent! {
         seed(Out) -> ();
         session() -> u64;
+        budget_left() -> u32;
         end_sessions(In, In, u32) -> ();
         get(u32, u32, In, u32, Out, u32) -> i32;
         scan(u32, u32, u32, In, u32, In, u32, In, u32, Out, u32, u32) -> u64;

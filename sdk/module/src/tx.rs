@@ -1,5 +1,7 @@
 //! The transaction that a reducer runs in.
 
+use std::time::Duration;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_types::abi::Context;
@@ -62,6 +64,14 @@ impl Tx {
     /// This transaction's place in the world's history, which no other has.
     pub fn log_position(&self) -> Position {
         self.context.position
+    }
+
+    /// How much more work this call may do, which is the same on every copy and in every replay.
+    ///
+    /// A call that passes its budget is rolled back whole. So a tick should stop while a tenth is left, which also
+    /// pays for clearing up, and go on from there the next time.
+    pub fn budget_left(&self) -> Duration {
+        Duration::from_micros(host::budget_left_us().into())
     }
 
     /// Random numbers that are the same on every copy, and that no player can predict.

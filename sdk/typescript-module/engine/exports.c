@@ -48,6 +48,10 @@ static JSValue tx_session(JSContext *ctx, JSValueConst self) {
     return session ? JS_NewBigUint64(ctx, session) : JS_NULL;
 }
 
+NATIVE(tx_budget_left) {
+    return JS_NewInt32(ctx, host_outside(OPERATION_BUDGET_LEFT, NULL, 0, NULL, 0));
+}
+
 NATIVE(tx_end_sessions) {
     uint32_t start = call.output.length;
     bool is_identity = pack_identity(NULL, argv[0]);
@@ -213,6 +217,7 @@ static const JSCFunctionListEntry TX_MEMBERS[] = {
     JS_CFUNC_DEF("random", 0, native_random),
     JS_CFUNC_DEF("randomInt", 2, tx_random_int),
     JS_CFUNC_DEF("randomBytes", 1, tx_random_bytes),
+    LEAF_DEF("budgetLeft", 0, tx_budget_left),
     JS_CFUNC_DEF("endSessions", 2, tx_end_sessions),
 };
 

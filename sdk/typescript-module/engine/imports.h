@@ -40,6 +40,7 @@ IMPORT(finish) void host_finish(uint32_t how, const void *bytes, uint32_t length
 IMPORT(panic) _Noreturn void host_panic(const void *text, uint32_t length);
 
 enum { STATUS_DONE = 0, STATUS_MISSING = -1, STATUS_DUPLICATE = -2 };
+enum { OPERATION_BUDGET_LEFT = 17 };
 enum { FINISH_VALUE = 0, FINISH_ERROR = 1 };
 enum { SCAN_BACKWARD = 1, SCAN_EXCLUDE_LOWER = 2, SCAN_EXCLUDE_UPPER = 4 };
 enum { SCAN_LENGTH_BYTES = 4, MAX_INDEXES = 16, MAX_COLUMNS = 256 };

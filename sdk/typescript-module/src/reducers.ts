@@ -34,6 +34,11 @@ export interface Tx {
   /** A whole number from `min` up to, but not including, `max`. */
   randomInt(min: number, max: number): number;
   randomBytes(length: number): Uint8Array;
+  /**
+   * How many more microseconds of work this call may do, which is the same on every copy and in every replay.
+   * A call that passes its budget is rolled back whole, so a tick should stop while a tenth is left.
+   */
+  budgetLeft(): number;
   /** Closes a player's connections if the transaction commits. In `onConnect`, it spares the one that is arriving. */
   endSessions(player: Identity, reason: string): void;
 }

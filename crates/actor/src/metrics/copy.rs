@@ -1,14 +1,15 @@
 //! The figures of one copy of a world, and those among them that its replicator knows.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use reprise_metrics::{Count, Family, Page, Traffic, Work, lock, traffic};
+use reprise_metrics::{Count, Family, Page, Repeats, Traffic, Work, lock, traffic};
 use reprise_types::{Identity, Moment, Position, Schema};
 use reprise_world::Output;
 use reprise_world::outside::Outside;
 
+use super::FailedAttempts;
 use crate::{GatewayId, Role, Status};
 
 const ROLE: Family = Family("reprise_world_role", "1 for the role that this copy has.");
@@ -67,6 +68,10 @@ const FAILED_TIMERS: Family = Family(
     "reprise_world_failed_timers",
     "Timers that are kept because their reducers failed.",
 );
+const FAILING_TIMERS: Family = Family(
+    "reprise_world_failing_timers",
+    "Repeating timers that have failed their last three runs, counted up to 8 in a table.",
+);
 const DISCARDED_TIMERS: Family = Family(
     "reprise_world_failed_timers_discarded_total",
     "Failed timers that the world has had no room to keep.",
@@ -88,7 +93,9 @@ pub struct CopyMeter {
     busy_us: Count,
     /// How many are kept, and how many have been discarded.
     failed_timers: Mutex<(u64, u64)>,
+    repeats: Mutex<Repeats>,
     outside: Mutex<Option<Arc<Outside>>>,
+    failed_attempts: Mutex<FailedAttempts>,
     traffic: Mutex<BTreeMap<GatewayId, Arc<Traffic>>>,
 }
 
@@ -147,6 +154,16 @@ impl CopyMeter {
     /// Notes how many failed timers the world keeps, and how many it has ever discarded.
     pub fn on_failed_timers(&self, count: u64, discarded: u64) {
         *lock(&self.failed_timers) = (count, discarded);
+    }
+
+    /// How the world's repeating timers fare.
+    pub fn repeats(&self) -> MutexGuard<'_, Repeats> {
+        lock(&self.repeats)
+    }
+
+    /// Why the HTTP calls that this copy has made as primary are being tried again.
+    pub fn failed_attempts(&self) -> MutexGuard<'_, FailedAttempts> {
+        lock(&self.failed_attempts)
     }
 
     /// Notes the world's dealings with the outside.
@@ -211,7 +228,8 @@ impl CopyMeter {
         let is_asleep = status.is_asleep && status.refusal.is_none();
         let ((failed, discarded), outside) = (*lock(&self.failed_timers), self.outside());
         let alarms = super::outside::alarms(&outside).into_iter();
-        for (family, value) in alarms.chain([(FAILED_TIMERS, failed)]) {
+        let failing = self.repeats().count_failing();
+        for (family, value) in alarms.chain([(FAILED_TIMERS, failed), (FAILING_TIMERS, failing)]) {
             if value > 0 || !is_asleep {
                 page.add(family, labels, value);
             }
@@ -261,7 +279,9 @@ impl CopyMeter {
         }
 
         page.add(DISCARDED_TIMERS, labels, discarded);
+        self.repeats().write_lateness(world, page);
         super::outside::write(&outside, world, page);
+        self.failed_attempts().write(world, page);
 
         self.lanes.write(world, page);
         page.add_micros(BUSY, labels, self.busy_us.get());

@@ -3,6 +3,7 @@
 //! The actors leave their figures here as they work, and a scrape only reads them. So it is answered
 //! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
 
+mod attempts;
 mod copy;
 mod creations;
 mod lanes;
@@ -17,6 +18,7 @@ use reprise_directory as directory;
 use reprise_metrics::{Count, Family, Page, lock};
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
+pub use self::attempts::{FailedAttempt, FailedAttempts};
 pub use self::copy::{CopyMeter, Headway, MemoryUse};
 pub use self::lanes::{LaneMeter, LaneUse};
 use crate::{Config, DirectorySnapshot, unknown_world};

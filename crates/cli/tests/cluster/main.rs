@@ -103,6 +103,7 @@ mod spreading;
 mod stops;
 mod store_answers;
 mod stores;
+mod stuck_ticks;
 mod tenants;
 mod throttling;
 mod time_alone;

@@ -46,6 +46,7 @@ impl Running {
         self.report_guests();
         self.report_outside();
         self.report_failed_timers(self.waiting_since, effects);
+        self.report_repeats(effects);
         if let Some(since) = self.waiting_since.take() {
             self.hand_over(since, effects);
             self.report_offenders(since, effects);

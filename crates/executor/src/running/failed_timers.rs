@@ -1,7 +1,7 @@
 //! Showing a world's failed timers, and ringing the alarm for them.
 
 use reprise_actor::{Done, Effect, FailedTimersPage, Report};
-use reprise_types::{Moment, Position};
+use reprise_types::{IndexId, Moment, Position, TableId, TableKind};
 
 use super::Running;
 
@@ -14,6 +14,35 @@ impl Running {
             discarded: failed.discarded(),
             timers: failed.page(table, after),
         }))
+    }
+
+    /// Keeps the figures of repeating timers current, and tells the node's log of one that keeps failing.
+    pub(super) fn report_repeats(&mut self, effects: &mut Vec<Effect>) {
+        if self.output.repeats.is_empty() && !self.may_have_failing_repeats {
+            return;
+        }
+        let (world, tables) = (self.applied.world, self.world.tables());
+        let mut repeats = self.meter.repeats();
+        let news = repeats.add(tables.schema(), &self.output, self.world.time());
+        // The figures may be from before the state was replaced, with another module's tables.
+        let exists = |table: TableId, key: &[u8]| {
+            let declared = tables.schema().tables.get(usize::from(table.0));
+            declared.is_some_and(|it| matches!(it.kind, TableKind::Timers { .. }))
+                && tables.get_by(table, IndexId::PRIMARY, key).is_some()
+        };
+        self.may_have_failing_repeats = repeats.retain(exists);
+        for (reducer, error) in news {
+            if (self.waiting_since).is_some_and(|now| {
+                self.offenders
+                    .is_news(&format!("repeats of {reducer}"), now)
+            }) {
+                effects.push(Effect::Report(Report::TimerKeepsFailing {
+                    world,
+                    reducer,
+                    error,
+                }));
+            }
+        }
     }
 
     /// Keeps the metrics current, and tells the node's log of what the latest entries kept or discarded.

@@ -86,6 +86,8 @@ pub(super) struct Running {
     offenders: Offenders,
     /// How many failed timers the metrics last said were kept, and discarded.
     failed_timer_counts: Option<(u64, u64)>,
+    /// Whether the metrics may be following a repeating timer that has failed.
+    may_have_failing_repeats: bool,
     /// What the metrics were last told of the outbox.
     reported_outside: Option<Arc<reprise_world::outside::Outside>>,
     /// What the node was last told is free for guests.
@@ -159,6 +161,7 @@ impl Running {
             offenders: Offenders::default(),
             free_for_guests: None,
             failed_timer_counts: None,
+            may_have_failing_repeats: true,
             reported_outside: None,
         }
     }

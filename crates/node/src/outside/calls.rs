@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_actor::{Effect, Fetch, Fetched, Pending};
+use reprise_actor::metrics::FailedAttempt;
+use reprise_actor::{Effect, Fetch, Fetched, Pending, Report};
 use reprise_types::Moment;
 use reprise_types::input::Input;
 use reprise_types::outside::{Address, HttpRequest, Outcome, OutsideInput, Response, Target};
@@ -137,6 +138,7 @@ impl HostCalls {
                     least_wait.and_then(|it| call.retry_at(it, request, pass.context))
                 {
                     reached("node: an HTTP call is tried again");
+                    report_attempt((destination, number), call.failures, &outcome, pass);
                     self.resting.insert((due, number), *call);
                     // Its place may be what another host's calls are waiting for.
                     pass.context.again();
@@ -199,6 +201,34 @@ impl Call {
         self.failures += 1;
         let due = context.now() + least_wait.max(backoff).min(MAX_CALL_BACKOFF);
         (due < self.began + Duration::from_secs(request.retry_for_s.into())).then_some(due)
+    }
+}
+
+/// Says why a call is to be tried again, which its world's log will not.
+fn report_attempt(
+    (destination, number): (&str, u64),
+    attempts: u32,
+    outcome: &Outcome<Response>,
+    pass: &mut Pass<'_, '_>,
+) {
+    let error = match outcome {
+        Outcome::Delivered(response) => format!("it answered {}", response.status),
+        Outcome::Refused(reason) | Outcome::Unknown(reason) => reason.clone(),
+    };
+    let (world, destination) = (pass.context.world, destination.to_owned());
+    let attempt = FailedAttempt {
+        destination: destination.clone(),
+        attempts,
+        error: error.clone(),
+    };
+    let meter = pass.context.host.process.metrics.meter(world);
+    if meter.failed_attempts().add(number, attempt, pass.latest) {
+        let report = Report::HttpCallFailing {
+            world,
+            destination,
+            error,
+        };
+        pass.context.effects.push(Effect::Report(report));
     }
 }
 

@@ -31,6 +31,10 @@ impl<'a> Guest<'a> {
         (self.fuel, self.written)
     }
 
+    pub(super) fn fuel(&self) -> i64 {
+        self.fuel
+    }
+
     /// Pays for work, before it is done.
     #[inline]
     pub(super) fn pay(&mut self, units: i64) -> Result<(), Failure> {

@@ -4,6 +4,7 @@
 //! and marks the cards that it writes to.
 
 mod boxes;
+mod budget;
 mod guest;
 mod messages;
 pub(crate) mod outside;
@@ -46,6 +47,8 @@ pub(crate) struct Host {
     /// What the module last gave to `finish`.
     pub(crate) outcome: Result<Bytes, Failure>,
     pub(crate) max_result_bytes: usize,
+    /// What a profiler's run lacks of the call's budget. The module is not told, so that it does as it will in earnest.
+    pub(crate) withheld_fuel: i64,
     /// The work that the call's imports have done.
     pub(crate) import_work: i64,
     /// The import whose own work used up the budget.
@@ -71,6 +74,7 @@ impl Host {
             logs: Vec::new(),
             outcome: Ok(Bytes::new()),
             max_result_bytes: MAX_RESULT_BYTES,
+            withheld_fuel: 0,
             import_work: 0,
             last_import: None,
         }
@@ -120,7 +124,7 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     import!(upsert(table, row, length) as table, (row, length));
     import!(delete(table, key, length) as table, (key, length));
     import!(emit(table, row, length) as table, (row, length));
-    outside::define(&mut linker)?;
+    outside::define(&mut linker).and_then(|()| budget::define(&mut linker))?;
     import!(log(level, text, length) as level, (text, length));
     import!(finish(how, bytes, length) as how, (bytes, length));
     import!(panic(text, length) as (text, length));

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use reprise_types::outside::{
     MAX_DESTINATION_BYTES, MAX_REQUEST_BYTES, Outcome, Request, Response, Target, operation,
 };
-use reprise_types::{Account, Bytes, Data, Failure, FailureKind, Schema, Trigger, abi, wire};
+use reprise_types::{
+    Account, Bytes, Data, Failure, FailureKind, Features, Schema, Trigger, abi, wire,
+};
 use wasmtime::{Caller, Linker};
 
 use super::Host;
@@ -66,6 +68,9 @@ impl Host {
         argument: Span,
         (out, room): Span,
     ) -> Result<i32, Failure> {
+        if operation == operation::BUDGET_LEFT && Features::at(self.revision).tells_budget {
+            return Ok(self.budget_left(guest) as i32);
+        }
         guest.pay(price::SEEK)?;
         let call = self.outside.as_deref_mut();
         let Some((surroundings, call)) = call.and_then(|it| Some((it.surroundings.clone()?, it)))

@@ -58,7 +58,9 @@ impl Instance {
         let mut machine = self.take_machine()?;
         machine.take_stopped_at();
         machine.host().last_import = None;
+        machine.host().withheld_fuel = i64::from(context.budget_us) * price::MICROSECOND - fuel;
         let (_, left) = self.run(&mut machine, store, context, fuel)?;
+        machine.host().withheld_fuel = 0;
 
         let frames = machine.take_stopped_at().into_iter();
         let frames = frames.filter_map(|offset| sampling.frame_at(offset));

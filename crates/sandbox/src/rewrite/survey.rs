@@ -16,11 +16,12 @@ use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, P
 use crate::resources::Resources;
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 19] = [
+const IMPORTS: [(&str, usize, &str); 20] = [
     (abi::SCRIPT_IMPORT, 2, "i32"),
     ("input", 1, ""),
     ("seed", 1, ""),
     ("session", 0, "i64"),
+    ("budget_left", 0, "i32"),
     ("end_sessions", 3, ""),
     ("get", 6, "i32"),
     ("scan", 12, "i64"),

@@ -106,7 +106,7 @@ pub(crate) fn interpreter(items: &str, body: &str) -> Vec<u8> {
     assemble(import, &wire::encode(&schema()), items, body)
 }
 
-fn assemble(imports: &str, schema: &[u8], items: &str, body: &str) -> Vec<u8> {
+pub(crate) fn assemble(imports: &str, schema: &[u8], items: &str, body: &str) -> Vec<u8> {
     let (length, schema) = (schema.len(), quoted(schema));
     let text = format!(
         r#"(module {imports} {PRELUDE} {items}

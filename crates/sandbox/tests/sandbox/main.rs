@@ -1,6 +1,7 @@
 //! The sandbox through its public interface, with modules written in the WebAssembly text format.
 
 mod backtraces;
+mod budgets;
 mod game;
 mod imports;
 mod interpreters;

@@ -22,7 +22,8 @@ pub const ALL: &[(&str, &[u8])] = modules![
     "club-1",
     "club-2",
     "mischief",
-    "caravan"
+    "caravan",
+    "horde"
 ];
 
 /// One of [`ALL`].

@@ -34,6 +34,9 @@ pub mod operation {
     pub const SEND: u32 = 3;
     /// Gives a [part](crate::Account::part) of the caller's account. The argument is its number, as a packed `u16`.
     pub const ACCOUNT: u32 = 16;
+    /// Returns what the import `budget_left` does, in place of a length. An interpreter has the same imports
+    /// whatever its script uses, so with that one, no script could be published before its revision.
+    pub const BUDGET_LEFT: u32 = 17;
 }
 
 /// What a reducer asks to have sent.

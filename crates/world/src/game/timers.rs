@@ -16,7 +16,7 @@ use crate::limits::{
     MAX_IDLE_ROW_BYTES, MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US,
     TIMER_PAUSE_FACTOR, TIMERS_WARMED,
 };
-use crate::{Output, Pause};
+use crate::{Output, Pause, Repeat};
 
 pub(crate) const ALL_TIMERS: &[Trigger] = &[Trigger::Timer, Trigger::Background];
 
@@ -185,7 +185,8 @@ impl Game {
         let Some(timer) = self.timer_to_fire(kinds, bursts, clock) else {
             return Ok(None);
         };
-        let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
+        let lateness = clock.time.since(timer.due);
+        let is_overdue = lateness > MAX_TIMER_CATCH_UP;
         let backlog = is_overdue.then(|| self.count_timers());
         let TimerTable { id, reducer, .. } = *timer.table;
         let table = self.tables().schema().table(id);
@@ -246,6 +247,13 @@ impl Game {
         }
         if repeats {
             self.rest_job((id, reducer), &row, clock);
+            out.repeats.push(Repeat {
+                table: id,
+                reducer,
+                row,
+                lateness,
+                failure: finished.result.as_ref().err().cloned().map(Box::new),
+            });
         }
         Ok(Some(finished))
     }
