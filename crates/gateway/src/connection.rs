@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket};
+use reprise_actor::{ConnectionId, Effect, LaneId, MAX_SLOTS, Proposal, Ticket};
 use reprise_api::Route;
 use reprise_api::SocketQuery;
 use reprise_auth::only_reads;
@@ -172,13 +172,15 @@ impl Gateway {
 
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
-        let has_greeted = self.connections[slot].identity().is_some();
-        match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
-            (ClientMessage::Probe { number }, _) if has_greeted => self.on_probe(slot, number),
-            (ClientMessage::Compress, _) if has_greeted => {
-                self.connections[slot].compression.get_or_insert_default();
-            }
+        use ClientMessage::{Compress, Ping, Probe, Timestamps};
+
+        let connection = &mut self.connections[slot];
+        let has_greeted = connection.identity().is_some();
+        match (message, connection.is_playing()) {
+            (Ping, _) if has_greeted => self.on_ping(slot, &ServerMessage::Pong),
+            (Probe { number }, _) if has_greeted => self.on_probe(slot, number),
+            (Compress, _) if has_greeted => _ = connection.compression.get_or_insert_default(),
+            (Timestamps, _) if has_greeted => connection.outbox.start_timestamps(),
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
                 self.remove(slot, true);
@@ -198,8 +200,7 @@ impl Gateway {
             (ClientMessage::Resubscribe(subscribe, held), false) => {
                 self.keep_early_view(slot, subscribe, Some(held))?;
             }
-            (_, false)
-            | (ClientMessage::Ping | ClientMessage::Probe { .. } | ClientMessage::Compress, _) => {
+            (_, false) | (Ping | Probe { .. } | Compress | Timestamps, _) => {
                 return Err(out_of_turn());
             }
             (
@@ -245,7 +246,15 @@ impl Gateway {
     }
 
     fn on_probe(&mut self, slot: usize, number: u32) {
-        let time = u64::try_from(self.wall.0).unwrap_or_default();
+        // The welcome came of an entry, so the route has heard a time that was fresh.
+        let time = match &self.connections[slot].stage {
+            Stage::Greeting(_) => 0,
+            Stage::Playing(player) => {
+                let route = self.routes.get(player.world);
+                let since = self.now.since(route.time_heard_at);
+                u64::try_from((route.lanes.get(LaneId::PROMPT).time + since).0).unwrap_or_default()
+            }
+        };
         self.on_ping(slot, &ServerMessage::Probed { number, time });
     }
 
