@@ -83,17 +83,9 @@ pub enum Report {
     /// A timer's reducer has failed, and the world keeps the timer's row.
     TimerFailed { world: WorldId, reducer: String },
     /// A repeating timer has failed several times in a row.
-    TimerKeepsFailing {
-        world: WorldId,
-        reducer: String,
-        error: String,
-    },
+    TimerKeepsFailing { world: WorldId, problem: String },
     /// An HTTP call has failed and will be tried again. No other for that destination was failing.
-    HttpCallFailing {
-        world: WorldId,
-        destination: String,
-        error: String,
-    },
+    HttpCallFailing { world: WorldId, problem: String },
     /// A world has had no room for all its failed timers, and has lost so many in its life.
     TimersDiscarded { world: WorldId, discarded: u64 },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
@@ -338,9 +330,7 @@ impl fmt::Display for Report {
             Self::Saved {
                 position, bytes, ..
             } => write!(out, "snapshot at position {position}, {bytes} bytes"),
-            Self::SnapshotFailed { problem, .. } => {
-                write!(out, "snapshot failed: {problem}")
-            }
+            Self::SnapshotFailed { problem, .. } => write!(out, "snapshot failed: {problem}"),
             Self::Archive { news, .. } => write!(out, "{news}"),
             Self::Rebuilding { reason, .. } => write!(out, "rebuilding: {reason}"),
             Self::CorruptInput { .. } => out.write_str(CORRUPT_INPUT),
@@ -357,29 +347,15 @@ impl fmt::Display for Report {
             Self::Outdated { shortfall, .. } => write!(out, "stopped: {shortfall}"),
             Self::Disputed { .. } => out.write_str(DISPUTED),
             Self::TimerFailed { reducer, .. } => write!(out, "`{reducer}` {TIMER_FAILED}"),
-            Self::TimerKeepsFailing { reducer, error, .. } => {
-                write!(
-                    out,
-                    "a repeating timer of `{reducer}` keeps failing: {error:?}"
-                )
-            }
-            Self::HttpCallFailing {
-                destination, error, ..
-            } => {
-                write!(
-                    out,
-                    "a call to {destination:?} will be tried again: {error:?}"
-                )
-            }
+            Self::TimerKeepsFailing { problem, .. } => out.write_str(problem),
+            Self::HttpCallFailing { problem, .. } => out.write_str(problem),
             Self::TimersDiscarded { discarded, .. } => write!(out, "{discarded} {TIMERS_LOST}"),
             Self::Throttled { offence, .. } => write!(out, "throttling: {offence}"),
             Self::Overloaded { is_refusing, .. } => match is_refusing {
                 true => write!(out, "overloaded; a gateway is refusing calls"),
                 false => write!(out, "a gateway admits every call again"),
             },
-            Self::Ordered { voters, .. } => {
-                write!(out, "moving to {}", voters.join(", "))
-            }
+            Self::Ordered { voters, .. } => write!(out, "moving to {}", voters.join(", ")),
             Self::TemplateFailed { problem, .. } => {
                 write!(out, "its template cannot be copied: {problem}")
             }

@@ -258,6 +258,23 @@ impl Output {
         free_unusual_room(&mut self.repeats);
     }
 
+    pub(crate) fn note_repeat(
+        &mut self,
+        (table, reducer): (TableId, ReducerId),
+        row: Row,
+        lateness: Duration,
+        finished: &Finished,
+    ) {
+        let failure = finished.result.as_ref().err().cloned().map(Box::new);
+        self.repeats.push(Repeat {
+            table,
+            reducer,
+            row,
+            lateness,
+            failure,
+        });
+    }
+
     #[inline(always)]
     pub(crate) fn tell(&mut self, to: Origin, body: NoticeBody) {
         // Unlike `push`, this makes room first, and so can build the notice where it will stay.

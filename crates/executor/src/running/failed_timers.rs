@@ -36,11 +36,8 @@ impl Running {
                 self.offenders
                     .is_news(&format!("repeats of {reducer}"), now)
             }) {
-                effects.push(Effect::Report(Report::TimerKeepsFailing {
-                    world,
-                    reducer,
-                    error,
-                }));
+                let problem = format!("a repeating timer of `{reducer}` keeps failing: {error:?}");
+                effects.push(Effect::Report(Report::TimerKeepsFailing { world, problem }));
             }
         }
     }

@@ -215,19 +215,16 @@ fn report_attempt(
         Outcome::Delivered(response) => format!("it answered {}", response.status),
         Outcome::Refused(reason) | Outcome::Unknown(reason) => reason.clone(),
     };
+    let problem = format!("a call to {destination:?} will be tried again: {error:?}");
     let (world, destination) = (pass.context.world, destination.to_owned());
     let attempt = FailedAttempt {
-        destination: destination.clone(),
+        destination,
         attempts,
-        error: error.clone(),
+        error,
     };
     let meter = pass.context.host.process.metrics.meter(world);
     if meter.failed_attempts().add(number, attempt, pass.latest) {
-        let report = Report::HttpCallFailing {
-            world,
-            destination,
-            error,
-        };
+        let report = Report::HttpCallFailing { world, problem };
         pass.context.effects.push(Effect::Report(report));
     }
 }

@@ -31,7 +31,7 @@ fn answers(game: &mut Game, context: CallContext<'_>) -> ([u32; 2], u32) {
 }
 
 fn at(revision: u32, budget_us: u32) -> CallContext<'static> {
-    let revision = Revision(revision.try_into().unwrap());
+    let revision = Revision(revision);
     CallContext {
         revision,
         budget_us,

@@ -16,7 +16,7 @@ use crate::limits::{
     MAX_IDLE_ROW_BYTES, MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US,
     TIMER_PAUSE_FACTOR, TIMERS_WARMED,
 };
-use crate::{Output, Pause, Repeat};
+use crate::{Output, Pause};
 
 pub(crate) const ALL_TIMERS: &[Trigger] = &[Trigger::Timer, Trigger::Background];
 
@@ -247,13 +247,7 @@ impl Game {
         }
         if repeats {
             self.rest_job((id, reducer), &row, clock);
-            out.repeats.push(Repeat {
-                table: id,
-                reducer,
-                row,
-                lateness,
-                failure: finished.result.as_ref().err().cloned().map(Box::new),
-            });
+            out.note_repeat((id, reducer), row, lateness, &finished);
         }
         Ok(Some(finished))
     }
