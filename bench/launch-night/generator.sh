@@ -9,8 +9,8 @@ kit=$1 folder=$2 number=$3 of=$4
 IFS=, read -r -a hosts <<< "$5"
 # shellcheck source=bench/launch-night/addresses.sh
 source "$(dirname "$0")/addresses.sh"
-REPRISE_TOKEN=$(< "$kit/token")
-export REPRISE_TOKEN
+REPRISE_TOKEN=$(< "$kit/token") REPRISE_BENCH_ISSUER_SECRET=$(< "$kit/issuer-secret")
+export REPRISE_TOKEN REPRISE_BENCH_ISSUER_SECRET
 
 # The command exits with 3 if the cluster has been founded before.
 ((number > 0)) || "$kit/reprise" cluster init --url "$(url 0)" || (($? == 3))

@@ -4,7 +4,8 @@
 # Usage: node.sh KIT FOLDER INDEX HOST...
 #
 # KIT is from kit.sh, and FOLDER is for the node's data. The HOSTs are those of all the nodes, of which this is number
-# INDEX, from 0. Its zone is INDEX modulo 3, unless REPRISE_ZONE says otherwise. It speaks no TLS and trusts every address.
+# INDEX, from 0. Its zone is INDEX modulo 3, unless REPRISE_ZONE says otherwise. It trusts every address, and archives
+# to REPRISE_ARCHIVE if that is set. Players have signed tokens, and only those who cross between worlds are guests.
 set -euo pipefail
 kit=$1 folder=$2 index=$3 hosts=("${@:4}")
 # shellcheck source=bench/launch-night/addresses.sh
@@ -23,4 +24,5 @@ rm -rf "$folder/mark"
 mkdir -p "$folder/mark"
 exec "$kit/reprise" node --name "n$index" --data "$folder/data" --mark-dir "$folder/mark" --secrets "$kit/secrets.json" "${place[@]}" \
     --listen "$address:$((first_port + index))" --peer-listen "$address:$((first_peer_port + index))" \
-    --insecure --guests allow --trusted-networks 0.0.0.0/0
+    --tls "$kit/tls" --issuer studio --audience game --issuer-keys "$kit/issuer-keys.json" \
+    --guests allow --trusted-networks 0.0.0.0/0

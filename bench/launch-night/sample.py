@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes what this machine has used so far, as one line of JSON every two seconds, for table.py.
 
-Usage: sample.py FILE HOST:PORT [METRICS_URL TOKEN_FILE]
+Usage: sample.py FILE HOST:PORT [METRICS_URL KIT]
 
 HOST:PORT is a node on another machine, to which a round trip is timed. On a node's machine, give its metrics too.
 """
@@ -11,6 +11,8 @@ import json
 import os
 import re
 import socket
+import ssl
+import subprocess
 import sys
 import time
 import urllib.request
@@ -21,7 +23,16 @@ GAP_S = 2
 SAMPLES_PER_SCRAPE = 5
 TIMEOUT_S = 1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-METRICS = ("reprise_log_flush_seconds_sum", "reprise_log_flush_seconds_count", "reprise_world_players")
+METRICS = (
+    "reprise_log_flush_seconds_sum",
+    "reprise_log_flush_seconds_count",
+    "reprise_world_players",
+    "reprise_sent_packets_total",
+    "reprise_sent_bytes_total",
+    "reprise_write_spacing_seconds",
+)
+FIRST_PEER_PORT = int(os.environ.get("FIRST_PORT", "7000")) + 500
+PEER_SOCKETS = " or ".join(f"( {end} >= :{FIRST_PEER_PORT} and {end} < :{FIRST_PEER_PORT + 500} )" for end in ("sport", "dport"))
 
 
 def processors() -> dict[str, float]:
@@ -53,6 +64,12 @@ def node_threads() -> list[Path]:
     return []
 
 
+def packets_to_peers() -> int:
+    """On the connections that are open now."""
+    sockets = subprocess.run(["ss", "-Htin", PEER_SOCKETS], capture_output=True, text=True, check=False).stdout
+    return sum(map(int, re.findall(r" segs_out:(\d+)", sockets)))
+
+
 def network() -> dict[str, int]:
     """Of the interface that has sent the most packets, leaving out loopback."""
     rows = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
@@ -63,6 +80,7 @@ def network() -> dict[str, int]:
         "bytes_out": int(busiest[9]),
         "packets_in": tcp["InSegs"],
         "packets_out": tcp["OutSegs"],
+        "packets_to_peers": packets_to_peers(),
         "resent": tcp["RetransSegs"],
         "accepted": tcp["PassiveOpens"],
     }
@@ -78,10 +96,11 @@ def round_trip_ms(host: str, port: int) -> float:
     return round((time.monotonic() - began) * 1000, 1)
 
 
-def scrape(url: str, token_file: str) -> dict[str, float]:
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {Path(token_file).read_text().strip()}"})
+def scrape(url: str, kit: str) -> dict[str, float]:
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {Path(kit, 'token').read_text().strip()}"})
+    tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=Path(kit, "tls/authority.pem")))
     try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=GAP_S) as answer:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=GAP_S) as answer:
             page = answer.read().decode()
     except OSError:
         return {}

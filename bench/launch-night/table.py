@@ -63,6 +63,11 @@ def use_in(samples: list[Sample], window: Window) -> dict[str, float] | None:
     scrapes = [it["metrics"] for it in within if "log_flush_seconds_sum" in it["metrics"]]
     if scrapes:
         use["players"] = percentile((it.get("world_players", 0) for it in scrapes), 50)
+        use["write_spacing_ms"] = 1000 * percentile((it.get("write_spacing_seconds", 0) for it in scrapes), 50)
+        times = [it["time"] for it in within if "log_flush_seconds_sum" in it["metrics"]]
+        for unit in ("packets", "bytes") if len(times) > 1 else ():
+            sent = scrapes[-1][f"sent_{unit}_total"] - scrapes[0][f"sent_{unit}_total"]
+            use[f"network {unit}_to_players"] = max(0, sent) / (times[-1] - times[0])
         flushing, flushes = (scrapes[-1][it] - scrapes[0][it] for it in ("log_flush_seconds_sum", "log_flush_seconds_count"))
         if flushes > 0:
             use["flush_ms"] = 1000 * flushing / flushes

@@ -8,6 +8,7 @@ mod clock;
 mod console;
 mod demo;
 mod findings;
+mod issuer;
 mod lanternfall;
 mod latency;
 mod meter;
@@ -172,6 +173,14 @@ struct Options {
     /// That cluster's admin token
     #[arg(long, global = true, env = "REPRISE_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// With --url, has Lanternfall's players sign in with JWTs of the issuer `studio` and the audience `game`, signed with this
+    #[arg(
+        long,
+        global = true,
+        env = "REPRISE_BENCH_ISSUER_SECRET",
+        hide_env_values = true
+    )]
+    issuer_secret: Option<String>,
 }
 
 impl Options {

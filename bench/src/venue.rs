@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Options;
 use crate::backup::Backup;
+use crate::issuer::Issuer;
 use crate::swarm::Crew;
 
 pub(crate) const STANDARD_NODES: usize = 3;
@@ -49,6 +50,7 @@ pub(crate) struct GeneratorSetup {
     pub(crate) seconds: Option<u64>,
     /// The threads on those cores, if all of a fleet's worlds share them.
     pub(crate) crew: Option<Arc<Crew>>,
+    issuer: Option<Issuer>,
 }
 
 /// All that a guest needs to know to find a world.
@@ -58,6 +60,7 @@ pub(crate) struct Directions {
     pub(crate) authority: Option<PathBuf>,
     urls: Vec<String>,
     may_use_others: bool,
+    issuer: Option<Issuer>,
 }
 
 impl GeneratorSetup {
@@ -69,6 +72,7 @@ impl GeneratorSetup {
             seconds: options.seconds,
             cores: Vec::new(),
             crew: None,
+            issuer: (options.issuer_secret.as_ref()).map(|it| Issuer::new(it.as_bytes())),
         }
     }
 }
@@ -80,6 +84,15 @@ impl Directions {
             authority: self.authority.clone(),
             ..Config::new(&self.urls)
         }
+    }
+
+    /// Someone who has never played here: with a signed token if there is an issuer, and else as a guest.
+    pub(crate) fn newcomer(&self) -> Config {
+        let Some(issuer) = &self.issuer else {
+            return self.guest();
+        };
+        let token = issuer.sign(&rand::random::<u128>().to_string());
+        self.guest().token(&token.expect("any secret can sign"))
     }
 }
 
@@ -221,6 +234,7 @@ impl Venue {
                 seconds: self.generator.seconds,
                 cores: Vec::new(),
                 crew: self.generator.crew.clone(),
+                issuer: self.generator.issuer.clone(),
             },
             only_node: None,
             backup: None,
@@ -253,6 +267,7 @@ impl Venue {
             authority: self.cluster.authority.clone(),
             urls: (self.only_node).map_or_else(|| urls.clone(), |node| vec![urls[node].clone()]),
             may_use_others: self.only_node.is_none(),
+            issuer: self.generator.issuer.clone(),
         }
     }
 

@@ -7,7 +7,6 @@ use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use reprise_client::Config;
 
 use super::{Assignment, Order, Progress};
 use crate::lanternfall::dials::Dials;
@@ -16,7 +15,7 @@ use crate::lanternfall::market::Market;
 use crate::lanternfall::notes::{Notes, Visit};
 use crate::lanternfall::player::Player;
 use crate::swarm::{Crew, Door, Seating, Swarm};
-use crate::venue::{self, PLAYERS_PER_THREAD};
+use crate::venue::{self, Directions, PLAYERS_PER_THREAD};
 
 pub(super) struct Share {
     swarm: Swarm<Player>,
@@ -25,7 +24,7 @@ pub(super) struct Share {
 
 /// What they have in common.
 pub(in crate::lanternfall) struct Commons {
-    pub(in crate::lanternfall) config: Config,
+    pub(in crate::lanternfall) directions: Directions,
     pub(in crate::lanternfall) map: Map,
     pub(in crate::lanternfall) market: Market,
     pub(in crate::lanternfall) dials: Dials,
@@ -50,7 +49,7 @@ impl Share {
     pub(super) fn start(assignment: &Assignment, crew: Option<&Crew>) -> Result<Self> {
         let &Assignment { number, shares, .. } = assignment;
         let commons = Arc::new(Commons {
-            config: assignment.directions.guest(),
+            directions: assignment.directions.clone(),
             map: Map::of(assignment.size),
             market: Market::default(),
             dials: Dials::default(),

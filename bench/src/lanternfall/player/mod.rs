@@ -320,7 +320,11 @@ impl Bot for Player {
 
     fn join(&mut self, now: Moment) -> Core {
         self.due = None;
-        Core::new(self.commons.config.clone(), self.random.random(), now)
+        Core::new(
+            self.commons.directions.newcomer(),
+            self.random.random(),
+            now,
+        )
     }
 
     fn act(&mut self, core: &mut Core, now: Moment) {

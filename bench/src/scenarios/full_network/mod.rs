@@ -2,7 +2,6 @@
 //!
 //! Each node has a host of its own, whose packets can be capped each way behind a queue. The players are 30 ms away.
 
-mod issuer;
 mod patron;
 pub(crate) mod squeeze;
 pub(crate) mod surge;
@@ -17,10 +16,10 @@ use rand::{Rng, SeedableRng};
 use reprise_harness::{Link, Network};
 use reprise_types::Moment;
 
-use self::issuer::Issuer;
 use self::patron::{OPENING_PURSE, PURSES, Patron, ROOM, SCENERY, SCENERY_ROWS};
 use self::tally::Tally;
 use crate::findings::{Findings, same, same_rows};
+use crate::issuer::Issuer;
 use crate::owner::Owner;
 use crate::swarm::Swarm;
 use crate::venue::Venue;
@@ -45,6 +44,7 @@ struct Site {
     venue: Venue,
     network: Network,
     issuer: Issuer,
+    _issuer_keys: tempfile::NamedTempFile,
     /// How many players each world has accounts for, and how many rooms have been dealt among the worlds so far.
     accounts: u32,
     rooms: u32,
@@ -79,8 +79,8 @@ impl Site {
             tls: true,
             ..options.clone()
         };
-        let issuer = Issuer::new()?;
-        let arguments = issuer.node_arguments();
+        let issuer = Issuer::new(&rand::random::<[u8; 32]>());
+        let (arguments, issuer_keys) = issuer.node_arguments()?;
         let arguments = arguments.each_ref().map(String::as_str);
         let venue = Venue::routed(&options, String::new(), &network, size.nodes, &arguments)?;
         let accounts = (size.most_players.div_ceil(ROOM)).div_ceil(size.worlds) * ROOM;
@@ -91,6 +91,7 @@ impl Site {
             venue,
             network,
             issuer,
+            _issuer_keys: issuer_keys,
             accounts,
             rooms: 0,
             tally: Tally::default(),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use reprise_harness::{Cluster, LocalCluster, SilentPort};
+use anyhow::Result;
+use reprise_harness::{Cluster, LocalCluster, SilentPort, wait_for};
 
 use super::tally::Tally;
 use super::timetable::{Timetable, calendar, sleep_until};
@@ -13,6 +13,7 @@ use crate::scenarios::fleet::atlas::{Atlas, Moves};
 use crate::scenarios::fleet::sum_of_metric;
 
 const REBOOT_AFTER: Duration = Duration::from_secs(10);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn oversee(
     cluster: &Cluster,
@@ -81,11 +82,9 @@ fn leader(nodes: &Cluster) -> Result<usize> {
         let alone = nodes.at(vec![url.clone()]);
         sum_of_metric(&alone, "world=\"(directory)\",role=\"primary\"").is_ok_and(|it| it > 0.0)
     };
-    nodes
-        .urls
-        .iter()
-        .position(leads)
-        .context("no node leads the directory")
+    wait_for("a node to lead the directory", LEADER_TIMEOUT, || {
+        nodes.urls.iter().position(leads)
+    })
 }
 
 /// Loses the zone that leads the directory, reboots one more node, and after a while has the zone return.
