@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reprise_client::{Client, Verdict};
-use reprise_types::Data;
+use reprise_types::{Data, Error};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::venue::Venue;
@@ -83,17 +83,22 @@ impl Owner {
         loop {
             match in_time(reducer, self.client.call(reducer, &arguments)).await? {
                 Verdict::Committed { .. } => return Ok(()),
-                Verdict::Refused(error) if error.code.is_transient() => {
-                    let millis = error.retry_after_ms.unwrap_or(RETRY_MILLIS);
-                    tokio::time::sleep(Duration::from_millis(millis.into())).await;
-                }
+                Verdict::Refused(error) if error.code.is_transient() => pause_after(&error).await,
                 verdict => bail!("{reducer} {verdict}"),
             }
         }
     }
 
     pub(crate) fn query<T: Data>(&self, sql: &str) -> Result<Vec<T>> {
-        let found = (self.runtime).block_on(in_time(sql, self.client.query(sql)))?;
+        let ask = async {
+            loop {
+                match self.client.query(sql).await {
+                    Err(error) if error.code.is_transient() => pause_after(&error).await,
+                    answer => return answer,
+                }
+            }
+        };
+        let found = self.runtime.block_on(in_time(sql, ask))?;
         let rows = found.with_context(|| sql.to_owned())?.rows;
         Ok((rows.iter().map(|row| T::from_packed(row))).collect::<Result<_, _>>()?)
     }
@@ -138,6 +143,11 @@ impl Drop for Owner {
     fn drop(&mut self) {
         self.runtime.block_on(self.client.close());
     }
+}
+
+async fn pause_after(refusal: &Error) {
+    let millis = refusal.retry_after_ms.unwrap_or(RETRY_MILLIS);
+    tokio::time::sleep(Duration::from_millis(millis.into())).await;
 }
 
 async fn in_time<T>(what: &str, answer: impl Future<Output = T>) -> Result<T> {

@@ -42,6 +42,8 @@ pub(super) struct Restore {
     awaits_commit: bool,
     /// The memory that has been reserved for the rows that are being loaded.
     pub(super) reserved_bytes: u64,
+    /// Whether the node has had no room for them. Every load awaits memory until it has asked.
+    is_refused_memory: bool,
 }
 
 enum Step {
@@ -98,6 +100,7 @@ impl Restore {
             newest_proven: LogIndex(0),
             awaits_commit: false,
             reserved_bytes: 0,
+            is_refused_memory: false,
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -117,7 +120,7 @@ impl Restore {
                  if none is away, `reprise recover --accept-loss` goes back to the last state that can be run"
             }
             Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
-            Step::AwaitingMemory(..) => {
+            Step::AwaitingMemory(..) if self.is_refused_memory => {
                 "this node has no memory to load the world until another sleeps; if that lasts, add a node or memory"
             }
             _ => "this copy is loading its snapshot",
@@ -288,7 +291,9 @@ impl Restore {
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
                 let world = context.world;
-                if world != WorldId::DIRECTORY && !context.host.reserve_memory(world, bytes) {
+                self.is_refused_memory =
+                    world != WorldId::DIRECTORY && !context.host.reserve_memory(world, bytes);
+                if self.is_refused_memory {
                     reached("node: a copy waits for memory");
                     return None;
                 }

@@ -167,8 +167,23 @@ impl Nodes {
     }
 
     /// For how long the client had been searching by then.
-    pub(super) fn searched_for(&self, at: Moment) -> Duration {
+    fn searched_for(&self, at: Moment) -> Duration {
         (self.search.as_ref()).map_or(Duration::ZERO, |it| at.since(it.began))
+    }
+
+    fn is_present(&self, at: Moment) -> bool {
+        self.has_been_welcomed && self.searched_for(at) < PRESENCE
+    }
+
+    /// How long a socket that is still opening holds up a try at `next`. That grows with the search. But a node that
+    /// answers may serve at any moment, so it is held up no longer than by a present player's back-off.
+    pub(super) fn head_start(&self, dialled_at: Moment, next: &str) -> Duration {
+        let answers = |it: &Node| it.url == next && it.is_tried && !it.is_unreached;
+        let longest = match self.is_present(dialled_at) && self.known.iter().any(answers) {
+            true => MAX_BACKOFF_WHILE_PRESENT,
+            false => BACKOFF.1,
+        };
+        self.searched_for(dialled_at).min(longest)
     }
 
     /// The node to try next, and the time before which it should be left alone. It is one that
@@ -223,7 +238,7 @@ impl Nodes {
             .known
             .iter()
             .any(|it| it.url == url && self.is_stranger(it));
-        let is_present = self.has_been_welcomed && searched < PRESENCE;
+        let is_present = self.is_present(now);
         let longest = match is_present {
             true => MAX_BACKOFF_WHILE_PRESENT,
             false => BACKOFF.1,

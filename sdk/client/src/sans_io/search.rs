@@ -10,7 +10,7 @@ use reprise_types::{Error, ErrorCode, Moment, probe};
 use super::Core;
 use super::link::{Link, Phase};
 use super::nodes::Failure;
-use crate::limits::{BACKOFF, MAX_ATTEMPTS, OPENING_TIMEOUT};
+use crate::limits::{MAX_ATTEMPTS, OPENING_TIMEOUT};
 use crate::{Event, LinkId, Output};
 
 impl Core {
@@ -107,9 +107,9 @@ impl Core {
         if !self.needs_link || is_full || self.attempts.iter().any(is_usable) {
             return None;
         }
-        let searched = self.nodes.searched_for(newest.dialled_at);
-        let wait = (self.watch.opening_wait()).max(searched.min(BACKOFF.1));
         let (url, rests_until) = self.next_node()?;
+        let head_start = self.nodes.head_start(newest.dialled_at, url);
+        let wait = self.watch.opening_wait().max(head_start);
         Some((url, rests_until.max(Some(newest.dialled_at + wait))))
     }
 

@@ -364,6 +364,24 @@ fn nodes_that_say_they_cannot_serve_yet_are_tried_again_before_the_dead_one() {
     assert!(stage.dialled[1..].iter().all(|url| url != "a"));
 }
 
+/// As when a zone is lost, and the world waits for a second node to reboot.
+#[test]
+fn a_dead_node_does_not_keep_a_present_player_from_the_nodes_that_answer() {
+    let mut stage = Stage::connected();
+    stage.core.handle_closed(LinkId(1));
+    stage.poll();
+
+    let is_answered = |stage: &Stage| stage.link.is_some_and(|it| stage.url_of(it) != "a");
+    let mut waits = Vec::new();
+    while waits.iter().sum::<u64>() < 17_000 {
+        waits.push(time_until(&mut stage, is_answered));
+        stage.open();
+        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+    }
+    assert!(stage.dialled[1..].iter().any(|url| url == "a"));
+    assert!(waits.iter().all(|&it| it <= 2000), "{waits:?}");
+}
+
 /// Every node refuses for this long. Returns the wait before each attempt.
 fn waits_while_refused(stage: &mut Stage, refusal: &reprise_types::Error, millis: u64) -> Vec<u64> {
     let mut waits = Vec::new();

@@ -161,9 +161,18 @@ namespace Reprise
         /// <summary>For how long the client had been searching by then.</summary>
         public double SearchedFor(double at) => Math.Max(at - (searchBegan ?? at), 0);
 
+        private bool IsPresent(double at) => hasBeenWelcomed && SearchedFor(at) < Limits.Presence;
+
+        /// <summary>How long a socket that is still opening holds up a try at a node, which may serve at any moment if it answers.</summary>
+        public double HeadStart(double dialledAt, Node next)
+        {
+            var isUrgent = IsPresent(dialledAt) && next.IsTried && !next.IsUnreached;
+            return Math.Min(SearchedFor(dialledAt), isUrgent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff);
+        }
+
         public void Failed(Node node, Failure failure, RepriseException refusal, double now)
         {
-            var isPresent = hasBeenWelcomed && SearchedFor(now) < Limits.Presence;
+            var isPresent = IsPresent(now);
             var longest = isPresent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff;
             var most = Math.Min(Math.Max(SearchedFor(now) / Limits.BackoffDivisor, Limits.LeastBackoff), longest);
             var backoff = Math.Floor(Math.Floor(most) * (1 + random()) / 2);

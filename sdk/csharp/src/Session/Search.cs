@@ -89,14 +89,13 @@ namespace Reprise
             var newest = Attempts.LastOrDefault();
             if (newest == null && invitedTo != null) return invitedTo;
             if (!needsLink) return null;
+            var node = NextNode(link);
             if (newest != null)
             {
                 var isFull = Attempts.Count == Limits.MaxAttempts && newest.Phase != Phase.Opening;
                 if (isFull || Attempts.Any(it => it.Phase != Phase.Opening && !it.Standing.IsRefusing)) return null;
-                var searched = Math.Min(nodes.SearchedFor(newest.DialledAt), Limits.MaxBackoff);
-                if (now < newest.DialledAt + Math.Max(watch.OpeningWait, searched)) return null;
+                if (now < newest.DialledAt + Math.Max(watch.OpeningWait, nodes.HeadStart(newest.DialledAt, node))) return null;
             }
-            var node = NextNode(link);
             return nodes.RestsUntil(node) <= now ? node : null;
         }
 

@@ -145,6 +145,19 @@ export class Nodes {
     return Math.max(at - (this.#search?.began ?? at), 0);
   }
 
+  #isPresent(at: number): boolean {
+    return this.#hasBeenWelcomed && this.searchedFor(at) < PRESENCE_MS;
+  }
+
+  /** How long a socket that is still opening holds up a try at `next`, which may serve at any moment if it answers. */
+  headStart(dialledAt: number, next: Node): number {
+    const isUrgent = this.#isPresent(dialledAt) && next.isTried && !next.isUnreached;
+    return Math.min(
+      this.searchedFor(dialledAt),
+      isUrgent ? MAX_BACKOFF_WHILE_PRESENT_MS : MAX_BACKOFF_MS,
+    );
+  }
+
   /**
    * The node to try next, and the time before which it should be left alone. It is one that the client
    * has a socket to only if there is no other.
@@ -182,7 +195,7 @@ export class Nodes {
 
   failed(node: Node, failure: Failure, now: number): void {
     const searched = this.searchedFor(now);
-    const isPresent = this.#hasBeenWelcomed && searched < PRESENCE_MS;
+    const isPresent = this.#isPresent(now);
     const longest = isPresent ? MAX_BACKOFF_WHILE_PRESENT_MS : MAX_BACKOFF_MS;
     const most = Math.min(Math.max(searched / BACKOFF_DIVISOR, LEAST_BACKOFF_MS), longest);
     const backoff = Math.floor((Math.floor(most) * (1 + this.#random())) / 2);

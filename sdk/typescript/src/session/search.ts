@@ -4,7 +4,7 @@
 // whose link is in doubt keeps it, and opens another to a node that says how things stand. It moves only
 // if that is better, and a link that recovers meanwhile has cost no view and no call.
 
-import { MAX_ATTEMPTS, MAX_BACKOFF_MS, OPENING_TIMEOUT_MS } from "../limits.js";
+import { MAX_ATTEMPTS, OPENING_TIMEOUT_MS } from "../limits.js";
 import type { Link } from "./link.js";
 import type { Failure, Node, Nodes } from "./nodes.js";
 import type { Watch } from "./watch.js";
@@ -95,8 +95,10 @@ export class Search {
 
     const isFull = this.#attempts.length === MAX_ATTEMPTS && newest.phase !== "opening";
     if (isFull || this.#attempts.some((it) => it.phase !== "opening" && !it.isRefusing)) return;
-    const searched = Math.min(this.#nodes.searchedFor(newest.dialledAt), MAX_BACKOFF_MS);
-    const wait = Math.max(this.#watch.openingWait, searched);
+    const wait = Math.max(
+      this.#watch.openingWait,
+      this.#nodes.headStart(newest.dialledAt, next[0]),
+    );
     return [next[0], Math.max(next[1], newest.dialledAt + wait)];
   }
 
