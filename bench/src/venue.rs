@@ -92,7 +92,7 @@ impl Directions {
             return self.guest();
         };
         let token = issuer.sign(&rand::random::<u128>().to_string());
-        self.guest().token(&token.expect("any secret can sign"))
+        self.guest().token(token.expect("any secret can sign"))
     }
 }
 
