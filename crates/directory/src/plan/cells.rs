@@ -101,10 +101,8 @@ impl Planner<'_> {
 
         let has_every_zone = self.open_zones().len() >= MAX_SEATS;
         let will_last = |&(one, other): &Pair| {
-            !self.must_empty(one)
-                && !self.must_empty(other)
-                && !(has_every_zone
-                    && self.placer.neighbours(&self.placer.nodes[&one], &[other]) > 0)
+            let shares_zone = || self.placer.neighbours(&self.placer.nodes[&one], &[other]) > 0;
+            !(self.must_empty(one) || self.must_empty(other) || has_every_zone && shares_zone())
         };
         let lasting = |(nodes, _): &(Vec<NodeId>, u64)| pairs(nodes).filter(will_last).collect();
         Cells::of(&Vec::from_iter(groups.iter().map(lasting)))

@@ -69,7 +69,7 @@ mod tests {
     #[test]
     fn players_weigh_something_even_if_they_only_watch() {
         let (mut scale, mut progress) = (Scale::default(), Progress::default());
-        progress.processes = vec![(reprise_types::NodeId(1), reprise_types::BootId(1), 300)].into();
+        progress.processes = vec![(reprise_types::NodeId(1), reprise_types::BootId(1), 300)];
         scale.read(&progress, Moment(0));
 
         let weight = scale.read(&progress, Moment(1_000_000));

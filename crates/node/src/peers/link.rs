@@ -7,7 +7,7 @@ use reprise_types::{FoundingId, Moment, wire};
 use super::Link;
 use super::cadence::Urgency;
 use crate::limits::OVERDUE_PINGS;
-use crate::peers::message::{Body, Envelope};
+use crate::peers::message::{Body, Envelope, Ping};
 
 /// Enough for an acknowledgement, or for an entry with a few calls.
 const USUAL_MESSAGE_BYTES: usize = 320;
@@ -60,6 +60,23 @@ impl Link {
             ..Self::default()
         };
         true
+    }
+
+    /// Takes what a peer of this cluster says of itself, and of our messages.
+    pub(super) fn on_ping(&mut self, ping: &Ping, tuning: &Tuning, now: Moment) {
+        (self.echo, self.life) = (ping.challenge, Some(ping.life));
+        self.health = ping.health;
+        self.crowding.clone_from(&ping.crowding);
+        self.in_flight
+            .on_received(ping.received, tuning.input_retry, now);
+        self.cadence.on_pinged(ping.allows, ping.received);
+        let is_prompt = self.cadence.is_prompt();
+        self.lag.on_received(ping.received, is_prompt, tuning, now);
+        let expected = self.clock.map(|(reading, at)| reading + now.since(at));
+        self.clock = Some((self.lag.undelayed(ping.clock, expected, now), now));
+        self.chunked_messages.on_received(ping.received, now);
+        self.failing_since =
+            (ping.health.is_disk_failing).then(|| self.failing_since.unwrap_or(now));
     }
 
     pub(super) fn seal(

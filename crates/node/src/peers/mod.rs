@@ -225,19 +225,7 @@ impl Peers {
             }
             Body::Ping(ref ping) => {
                 is_news |= link.health.is_disk_full != ping.health.is_disk_full;
-                (link.echo, link.life) = (ping.challenge, Some(ping.life));
-                link.health = ping.health;
-                link.crowding.clone_from(&ping.crowding);
-                let tuning = &self.process.config.tuning;
-                (link.in_flight).on_received(ping.received, tuning.input_retry, now);
-                link.cadence.on_pinged(ping.allows, ping.received);
-                let is_prompt = link.cadence.is_prompt();
-                link.lag.on_received(ping.received, is_prompt, tuning, now);
-                let expected = link.clock.map(|(reading, at)| reading + now.since(at));
-                link.clock = Some((link.lag.undelayed(ping.clock, expected, now), now));
-                link.chunked_messages.on_received(ping.received, now);
-                link.failing_since =
-                    (ping.health.is_disk_failing).then(|| link.failing_since.unwrap_or(now));
+                link.on_ping(ping, &self.process.config.tuning, now);
                 Some(envelope.body)
             }
             Body::Part(part) if is_open => {
