@@ -71,7 +71,7 @@ enum Scenario {
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
     /// The busy world over 2 GB with calls four times as costly, through a restart and a rebuild
-    HeavyCalls,
+    HeavyCalls(scenarios::large_world::heavy_calls::Plan),
     /// Publishing a module of 430 tables, 780 reducers and 12 MB, upgrading it, and a restart
     LargeModule,
     /// The busy world, while one reducer after another loops
@@ -238,7 +238,11 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::IdleFleet(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::LaunchNight(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
-        Scenario::HeavyCalls => measure(scenarios::large_world::heavy_calls::run, options, seed),
+        Scenario::HeavyCalls(plan) => measure(
+            |options, seed| scenarios::large_world::heavy_calls::run(&plan, options, seed),
+            options,
+            seed,
+        ),
         Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, options, seed),
         Scenario::Thinkers => measure(scenarios::thinkers::run, options, seed),

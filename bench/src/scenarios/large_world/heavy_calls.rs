@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use clap::Args;
 use reprise_harness::LocalCluster;
 
 use super::gauge::Gauge;
 use super::{busy_world, cold_start, rebuild};
 use crate::Options;
 use crate::clock::{self, Window};
-use crate::lanternfall::{Game, Size};
+use crate::lanternfall::{Game, Replies, Size, USUAL_PACE};
 use crate::owner::Owner;
 use crate::report::Report;
 use crate::venue::Venue;
@@ -20,12 +21,26 @@ const SECONDS: u64 = 60;
 /// The sizes of the large rows, of which there are ten each.
 const CHRONICLE_KILOBYTES: [u32; 7] = [16, 32, 64, 125, 250, 500, 1000];
 
-pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
+const FULL_GIGABYTES: f64 = 4.0;
+/// How busy the thread is made: first by calls alone, and then with the background job, which yields to them.
+const FULL_LOADS: [f64; 2] = [0.82, 0.92];
+/// For each of those, the pace is corrected this many times, each after so long.
+const PACE_STEPS: (usize, Duration) = (4, Duration::from_secs(2));
+
+#[derive(Args)]
+pub(crate) struct Plan {
+    /// Fills the world's thread to 90%, with quicker players and a background job, over 4 GB
+    #[arg(long)]
+    full: bool,
+}
+
+pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let mut venue = Venue::open(options, "prospecting")?;
     venue.nodes()?;
     let world = venue.world.clone();
+    let gigabytes = if plan.full { FULL_GIGABYTES } else { GIGABYTES };
     let size = Size {
-        gigabytes: options.gb.unwrap_or(GIGABYTES),
+        gigabytes: options.gb.unwrap_or(gigabytes),
         ..busy_world::size(options)
     };
     let chronicles = CHRONICLE_KILOBYTES.repeat(10);
@@ -34,6 +49,9 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let game = Game::start(&venue, size, seed)?;
     game.gather_with("prospect")?;
     game.warm_up();
+    if plan.full {
+        fill_thread(&game, &venue)?;
+    }
 
     let length = Duration::from_secs(options.seconds.unwrap_or(SECONDS));
     let (mut gauge, end) = (Gauge::new(), clock::now() + length);
@@ -56,21 +74,26 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
         Ok(cold_start::run(nodes, &world, &mut gauge)?.window)
     })?;
 
+    Owner::connect(&venue)?.call_all("end_chores", [()])?;
     let history = ending.check(&venue)?;
     let mut report = history.report(format!("heavy-calls: {}", venue.describe()), &costs);
     report.heading("Recovery");
-    report.add("restart_s", restart, "15; a killed replica, under load");
+    let meaning = "15, or 20 if full; a killed replica, under load";
+    report.add("restart_s", clock::seconds(&restart), meaning);
     report.add(
         "return_s",
-        comeback,
+        clock::seconds(&comeback),
         "the same, after an absence as long as the play",
     );
-    report.add("rebuild_s", rebuild, "30; a wiped replica, under load");
-    report.add(
-        "cold_start_s",
-        cold_start,
-        "15; all three, with nothing cached",
-    );
+    let meaning = "30, or 40 if full; a wiped replica, under load";
+    report.add("rebuild_s", clock::seconds(&rebuild), meaning);
+    let healing = [&restart, &comeback, &rebuild].into_iter();
+    let healing = Replies::of(healing.flat_map(|it| history.deeds(it)));
+    let p99 = healing.waits.percentile_ms(99.0);
+    report.add("healing_reply_p99_ms", p99, "during those three");
+    report.add("healing_misses", healing.misses, "the same");
+    let meaning = "15, or 20 if full; all three, with nothing cached";
+    report.add("cold_start_s", clock::seconds(&cold_start), meaning);
     report.add(
         "playing_memory_over_rows",
         playing_bytes as f64 / row_bytes,
@@ -84,11 +107,29 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     Ok(report)
 }
 
-fn timed(stage: &str, run: impl FnOnce() -> Result<Window>) -> Result<f64> {
+/// Finds the pace by measuring, so that the thread is as full on any machine and with any build.
+fn fill_thread(game: &Game, venue: &Venue) -> Result<()> {
+    let mut pace = USUAL_PACE;
+    let mut fill_to = |wanted: f64| {
+        (0..PACE_STEPS.0).try_for_each(|_| {
+            let load = game.play(venue, PACE_STEPS.1)?.thread_load;
+            let load = load.context("no node says how busy its thread is")?;
+            let percent = 100.0 * load;
+            eprintln!("At {pace:.1} actions a second each, the thread is {percent:.0}% busy");
+            pace *= wanted / load;
+            game.set_pace(pace)
+        })
+    };
+    fill_to(FULL_LOADS[0])?;
+    Owner::connect(venue)?.call_all("begin_chores", [()])?;
+    fill_to(FULL_LOADS[1])
+}
+
+fn timed(stage: &str, run: impl FnOnce() -> Result<Window>) -> Result<Window> {
     eprintln!("{stage}");
-    let seconds = clock::seconds(&run()?);
-    eprintln!("Serving again after {seconds:.1} s");
-    Ok(seconds)
+    let window = run()?;
+    eprintln!("Serving again after {:.1} s", clock::seconds(&window));
+    Ok(window)
 }
 
 /// From the start of a replica that was killed, until it is current and serving.
