@@ -1,8 +1,8 @@
 //! Whether a copy's executor keeps up with its log, and what to do if it does not.
 //!
 //! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
-//! admit. So a copy that is behind says so. If it is the only one, it is no reason to slow the world
-//! down: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
+//! admit. So a copy that is behind says so. If it is the only one, only background work and deep
+//! pipelines slow down for it: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
 //! a majority is behind, their clients would only swamp the last, so they stay. The world slows
 //! only if they are swamped: refusing calls is no cure for a slow compile, a pause or a replay.
 
@@ -60,6 +60,11 @@ impl ApplyLag {
                 context.send(peer, Message::Lagging { is_swamped });
             }
         }
+    }
+
+    /// Whether some voter has a backlog to work off, and so needs the world to leave it time for that.
+    pub(crate) fn has_laggard(&self) -> bool {
+        !self.behind.is_empty()
     }
 
     /// Whether the world takes in more than most of its voters can run.

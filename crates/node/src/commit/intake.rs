@@ -92,6 +92,12 @@ impl Intake {
         }
     }
 
+    pub(crate) fn set_has_laggard(&mut self, has_laggard: bool) {
+        if let Some(scheduling) = &mut self.scheduling {
+            scheduling.scheduler.has_laggard = has_laggard;
+        }
+    }
+
     pub(crate) fn submit(
         &mut self,
         group: &mut Group,

@@ -83,10 +83,10 @@ impl SystemInputs {
         }
     }
 
-    /// Whether the thread, or most of the voters, are behind with what has been logged.
-    pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
+    /// Whether the thread, or most of the voters, are behind with what has been logged, and whether any voter is.
+    pub(crate) fn set_behind(&mut self, is_behind: bool, has_laggard: bool, now: Moment) {
         if let Some(ticks) = &mut self.ticks {
-            ticks.set_behind(is_behind, now);
+            ticks.set_behind(is_behind, has_laggard, now);
         }
     }
 

@@ -24,6 +24,8 @@ use crate::limits::{
 pub(crate) struct Ticks {
     ordinary: Kind,
     background: Kind,
+    /// Whether some voter is catching up. It gains only by the time that the world leaves unused.
+    has_laggard: bool,
 }
 
 struct Kind {
@@ -45,6 +47,7 @@ impl Ticks {
         Self {
             ordinary: kind(LEAST_TIMER_SHARE, LEAST_TIMER_HEADROOM),
             background: kind(LEAST_BACKGROUND_SHARE, LEAST_BACKGROUND_HEADROOM),
+            has_laggard: false,
         }
     }
 
@@ -62,7 +65,10 @@ impl Ticks {
             true => self.ordinary.headroom.share(context.now()),
             false => 1.0,
         };
-        self.background.share.ceiling = self.background.headroom.share(context.now());
+        self.background.share.ceiling = match self.has_laggard {
+            true => LEAST_BACKGROUND_HEADROOM,
+            false => self.background.headroom.share(context.now()),
+        };
         let rides = !self.ordinary.share.has_backlog()
             && intake.company.is_sought(group, progress, context);
         let slack = match rides && !intake.has_due_inputs(context) {
@@ -81,8 +87,9 @@ impl Ticks {
         }
     }
 
-    pub(crate) fn set_behind(&mut self, is_behind: bool, now: Moment) {
-        self.ordinary.share.hold_to_least(is_behind, now);
+    pub(crate) fn set_behind(&mut self, is_behind: bool, has_laggard: bool, now: Moment) {
+        self.has_laggard = has_laggard;
+        (self.ordinary.share).hold_to_least(is_behind || has_laggard, now);
         self.background.share.hold_to_least(is_behind, now);
     }
 

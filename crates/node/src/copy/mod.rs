@@ -565,7 +565,9 @@ impl WorldCopy {
 
         let is_behind =
             is_thread_behind(&self.delivery, context.now()) || self.apply_lag.is_outrun(context);
-        self.system_inputs.set_behind(is_behind, context.now());
+        let has_laggard = self.apply_lag.has_laggard();
+        (self.system_inputs).set_behind(is_behind, has_laggard, context.now());
+        self.intake.set_has_laggard(has_laggard);
         (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);
         if self.fence.has_ended() {
             self.intake.clear();

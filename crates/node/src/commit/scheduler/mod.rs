@@ -55,6 +55,8 @@ pub(crate) struct Scheduler<T> {
     guests: Guests,
     reducers: Reducers,
     pacer: Pacer,
+    /// Whether some voter is catching up. Deep pipelines would leave it no time for that, so their windows shrink.
+    pub(crate) has_laggard: bool,
     queues: BTreeMap<Lane, Queue>,
     /// The lanes in which someone may be waiting.
     busy: BTreeSet<Lane>,
@@ -93,6 +95,7 @@ impl<T: PartialEq> Scheduler<T> {
             guests: Guests::default(),
             reducers: Reducers::default(),
             pacer: Pacer::default(),
+            has_laggard: false,
             queues: BTreeMap::new(),
             busy: BTreeSet::new(),
             waiting_bytes: 0,
@@ -218,7 +221,9 @@ impl<T: PartialEq> Scheduler<T> {
             .accounts
             .get_mut(&id)
             .expect("an account is kept while it is in use");
-        account.on_settled(&payer, time, &estimate, now < self.pacer.congested_until);
+        let is_congested =
+            now < self.pacer.congested_until || (self.has_laggard && estimate.is_heavy);
+        account.on_settled(&payer, time, &estimate, is_congested);
         let has_next = account.place().is_none() && account.first().is_some();
         match Waste::of(timing, &payer) {
             Some(waste) => self.on_waste(&payer, waste, timing, now),
@@ -374,8 +379,24 @@ impl<T: PartialEq> Scheduler<T> {
             self.leave(lane, place, now);
             if let Some(estimate) = estimate {
                 self.admit_first(place.account, estimate, now);
+                self.admit_while_first(place.account, now);
             }
             self.enqueue(place.account, now);
+        }
+    }
+
+    /// Admits the account's further calls for as long as each would be first in the thread's queue, and have
+    /// no need to wait there. A deep pipeline's calls then take no place, only to leave it at once.
+    fn admit_while_first(&mut self, id: ShareId, now: Moment) {
+        let rival = self.queue(Lane::Thread).first();
+        while let account = &self.accounts[&id]
+            && let Some((estimate, place)) = account.next(&self.reducers, now)
+            && estimate.lane == Lane::Thread
+            && !account.is_late(self.max_wait)
+            && rival.is_none_or(|rival| place < rival)
+            && self.pacer.wait(&estimate, now).is_zero()
+        {
+            self.admit_first(id, estimate, now);
         }
     }
 
@@ -386,10 +407,13 @@ impl<T: PartialEq> Scheduler<T> {
     }
 
     fn admit_first(&mut self, id: ShareId, estimate: Estimate, now: Moment) {
+        let account = self.account(id);
+        let waiting = account.pop();
+        account.on_admitted(&waiting.payer, waiting.bytes);
+        self.waiting_bytes -= waiting.size();
         let Waiting {
             call, payer, bytes, ..
-        } = self.pop(id);
-        self.account(id).on_admitted(&payer, bytes);
+        } = waiting;
         self.pacer.on_admitted(&estimate, now);
         match estimate.lane {
             Lane::Thread => {}

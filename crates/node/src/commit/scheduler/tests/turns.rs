@@ -121,6 +121,27 @@ fn deep_pipelines_keep_the_thread_busy_and_its_backlog_short() {
 }
 
 #[test]
+fn deep_pipelines_leave_time_for_a_voter_to_catch_up_and_then_take_it_back() {
+    let (mut model, mut sent) = (Model::new(), 0);
+    let mut refill = |model: &mut Model, _| {
+        while sent < model.hostile.waits.len() + 64 * 160 {
+            model.send(payer(2 + sent as u128 % 64, 1), Call::hostile(CHEAP / 4));
+            sent += 1;
+        }
+    };
+    let busy = [false, true, false].map(|has_laggard| {
+        model.scheduler.has_laggard = has_laggard;
+        model.play(1, &mut refill);
+        let before = model.hostile.time;
+        model.play(1, &mut refill);
+        (model.hostile.time - before).as_millis() / 100
+    });
+
+    assert!(matches!(busy, [9..=11, 1..=4, 9..=11]), "{busy:?}");
+    assert_eq!((model.hostile.refused, model.honest.refused), (0, 0));
+}
+
+#[test]
 fn whoever_has_used_least_goes_first() {
     let mut model = Model::new();
     let heavy = Duration::from_micros(300);
