@@ -152,6 +152,8 @@ pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
 pub(crate) const MAX_CATCH_UP_MULTIPLE: u32 = 2;
 /// How many snapshots back a copy remembers what its log took to run.
 pub(crate) const REPLAY_READINGS: usize = 64;
+/// A busy world's snapshot is read back by one job for each so many bytes of its rows.
+pub(crate) const CHECK_JOB_BYTES: u64 = 5 << 28;
 /// A cautious rate for fetching a peer's snapshot and loading it.
 pub(crate) const SNAPSHOT_FETCH_BYTES_PER_S: u64 = 50 << 20;
 /// A log is held in memory, so a small world is saved at one part in this many of `Tuning::snapshot_log_bytes`...

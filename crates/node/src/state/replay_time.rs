@@ -44,6 +44,13 @@ impl ReplayTime {
         self.readings.push_back(reading);
     }
 
+    /// Whether the thread has been over half busy since the last snapshot. A replay then takes longer than its work took.
+    pub(super) fn is_busy(&self, now: Reading) -> bool {
+        (self.readings.back()).is_some_and(|last| {
+            now.measured.saturating_sub(last.measured) * 2 > now.at.since(last.at)
+        })
+    }
+
     /// The snapshot that was last begun has been written and checked.
     pub(super) fn on_saved(&mut self, now: Moment) {
         self.rest_until = self.readings.back().map(|began| now + now.since(began.at));
@@ -115,6 +122,17 @@ mod tests {
         };
 
         assert_eq!([0, 20, 50, 100].map(after_40_s), [0, 10, 40, 80]);
+    }
+
+    #[test]
+    fn a_thread_is_busy_if_it_has_worked_for_most_of_the_time_since_the_last_snapshot() {
+        let mut time = ReplayTime::default();
+        time.note(reading(10, 10));
+
+        assert_eq!(
+            [30, 31].map(|it| time.is_busy(reading(20, it))),
+            [false, true]
+        );
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{Effort, Pending, Progress, Report, ToExecutor, Tuning};
+use reprise_actor::{Effort, Pending, Progress, Report, Response, ToExecutor, Tuning};
 use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
@@ -16,11 +16,13 @@ use reprise_world::Frozen;
 use super::replay_time::{Reading, ReplayTime};
 use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
+use crate::commit::apply_lag::is_behind;
 use crate::commit::delivery::Delivery;
 use crate::host::DiskNeed;
 use crate::host::context::Context;
 use crate::limits::{
-    MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS, WORLD_BYTES_PER_FREE_BYTE,
+    CHECK_JOB_BYTES, MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 
 #[derive(Default)]
@@ -42,6 +44,8 @@ pub(super) struct Saver {
     wanted_unproven: Option<LogIndex>,
     /// Whether a majority has confirmed the state that is being frozen or written.
     is_confirmed: bool,
+    /// Whether that state keeps its thread so busy that a replay would be slow to catch up.
+    is_pressed: bool,
     /// The state has been given up, so the present job is the last.
     is_cancelled: bool,
     /// A snapshot did not confirm the state's hashes, and the fault may be the state's.
@@ -237,7 +241,10 @@ impl Saver {
                 }
             },
             Step::Reading(snapshot, check, mut shards) => {
-                match shards.advance(1, context).transpose()? {
+                match shards
+                    .advance(self.check_jobs(context), context)
+                    .transpose()?
+                {
                     None => Step::Reading(snapshot, check, shards),
                     Some(reads) => {
                         let checked =
@@ -311,6 +318,9 @@ impl Saver {
         if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
+        // A copy that is catching up has more need of its cores for that.
+        self.is_pressed =
+            self.replay_time.is_busy(reading) && !is_behind(delivery, Response::TellPeers, context);
         self.replay_time.note(reading);
         self.frozen_bytes = progress.bytes;
         (self.saved, self.small_log_at) = (Some(progress.effort), None);
@@ -322,6 +332,16 @@ impl Saver {
         };
         context.tell_executor(ToExecutor::Freeze(proof, promise));
         Step::Freezing(frozen)
+    }
+
+    /// Reading a snapshot back is most of the time that one takes, and so bounds how recent the last can be. A world
+    /// that is quickly making more to replay gets more jobs for that, so that the time does not grow with its size.
+    fn check_jobs(&self, context: &Context<'_>) -> usize {
+        let most = (context.tuning().load_jobs / 2).max(1);
+        match self.is_pressed {
+            true => (self.frozen_bytes.div_ceil(CHECK_JOB_BYTES) as usize).clamp(1, most),
+            false => 1,
+        }
     }
 
     /// Whether the log has grown too long to replay, or too large to keep.
