@@ -183,6 +183,11 @@ pub struct Tuning {
     pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
+    /// While an executor is far behind, jobs run its coming calls to learn what to fetch, each for this many
+    /// entries. With 0 there are none, which suits a node that has no core to spare.
+    pub scouted_entries: usize,
+    /// They leave alone the calls that make fewer lookups, which their sessions' trails provide for.
+    pub least_scouted_lookups: usize,
     /// How often each node tells the fleet controller of its worlds, and the fleet controller makes a plan.
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
@@ -286,6 +291,8 @@ impl Default for Tuning {
             snapshots: SnapshotOptions::default(),
             snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
+            scouted_entries: 64,
+            least_scouted_lookups: 24,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),

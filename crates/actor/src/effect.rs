@@ -127,7 +127,8 @@ pub struct Job {
 }
 
 impl Job {
-    fn new(name: &'static str, work: impl FnOnce() -> Vec<Effect> + Send + 'static) -> Self {
+    /// One that nothing waits for.
+    pub fn new(name: &'static str, work: impl FnOnce() -> Vec<Effect> + Send + 'static) -> Self {
         Self {
             name,
             vital_to: None,

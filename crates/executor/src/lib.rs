@@ -37,7 +37,7 @@ pub struct Executor {
     process: Arc<Process>,
     /// `None` until it is given a state, and after that state is found wanting.
     running: Option<Box<Running>>,
-    /// Events that wait, in order, for the view actors to catch up.
+    /// Events that wait, in order: for the view actors to catch up, or as a backlog that scouts look into.
     held: VecDeque<ExecutorEvent>,
     stopwatch: Box<dyn Stopwatch>,
 }
@@ -51,6 +51,10 @@ impl Actor for Executor {
         match event {
             ExecutorEvent::Retire | ExecutorEvent::Local(Continue | Pong(_) | Share(..)) => {
                 self.act(event, now, effects)
+            }
+            // The poll has it go on, once the whole backlog is here for scouts to see.
+            ExecutorEvent::Committed { at, .. } if self.wants_scouts(at, now.steady) => {
+                return self.held.push_back(event);
             }
             _ => self.held.push_back(event),
         }
@@ -72,6 +76,7 @@ impl Actor for Executor {
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Some(running) = &mut self.running {
             running.end_turn(now.steady, effects);
+            running.scout(&self.held, now.steady, effects);
         }
         if self.may_go_on(now, effects) {
             let again = ExecutorEvent::Local(ToExecutor::Continue);
@@ -166,6 +171,15 @@ impl Executor {
             // The gateways are told that there is no state, and give up what they asked for.
             (_, None) => {}
         }
+    }
+
+    /// Whether there is a backlog to scout, now that entries have come which were handed over at `given_at`.
+    fn wants_scouts(&self, given_at: Moment, now: Moment) -> bool {
+        let oldest = match self.held.front() {
+            Some(&ExecutorEvent::Committed { at, .. }) => at,
+            _ => given_at,
+        };
+        (self.running.as_ref()).is_some_and(|it| it.wants_scouts(oldest, now))
     }
 
     fn has_more(&self) -> bool {

@@ -6,8 +6,11 @@ use std::time::Duration;
 pub(crate) const ROWS_PER_WORK_US: usize = 10;
 /// The changes and notices that an executor gathers before it hands them over, after a rest...
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
-/// ...and the most that it ever does.
+/// ...and once it has been behind for a while.
 pub(crate) const MAX_UNANNOUNCED: usize = 256;
+/// If those have taken less than this to make, it goes on for so long, or to so many.
+pub(crate) const LEAST_UNANNOUNCED_TIME: Duration = Duration::from_micros(400);
+pub(crate) const MAX_QUICK_UNANNOUNCED: usize = 2048;
 /// An entry that takes longer than this is announced before the next is begun.
 pub(crate) const LONG_ENTRY: Duration = Duration::from_millis(1);
 /// An executor pings its view actors after handing over this much, so they hold about twice as much...
@@ -29,3 +32,12 @@ pub(crate) const MAX_OPEN_ROUNDS: usize = 16;
 pub(crate) const MAX_TRAIL: usize = 1 << 20;
 /// It keeps the room for this many once they have gone, or for twice as many as it had.
 pub(crate) const KEPT_TRAIL: usize = 1 << 8;
+
+/// How many stretches of a backlog, each of `Tuning::scouted_entries`, are given to scouts ahead of the executor.
+pub(crate) const STRETCHES_AHEAD: usize = 4;
+/// Their view is frozen again after so many stretches, or once it has made the world copy this much.
+pub(crate) const SCOUT_VIEW_STRETCHES: u64 = 64;
+pub(crate) const MAX_SCOUT_VIEW_BYTES: u64 = 64 << 20;
+/// After so many stretches in a row for which scouts were of no use, there are none for so many.
+pub(crate) const MAX_FRUITLESS_STRETCHES: usize = 8;
+pub(crate) const SCOUT_REST_STRETCHES: u64 = 256;

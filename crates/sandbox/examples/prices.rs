@@ -89,6 +89,7 @@ impl Bench {
                 arguments: &self.rows.to_be_bytes(),
                 caller: Identity::OWNER,
                 session: None,
+                sequence: None,
                 time: Timestamp(0),
                 position: self.position,
                 seed: [0; 16],

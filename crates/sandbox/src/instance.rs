@@ -8,7 +8,7 @@ use reprise_store::Store;
 use reprise_types::limits::{MAX_RESULT_BYTES, MAX_ROW_BYTES};
 use reprise_types::{
     Bytes, Failure, FailureKind, Features, Identity, LogLine, Position, Reader, Reducer, ReducerId,
-    Revision, SessionId, TableId, Timestamp, Trigger, abi, probe,
+    Revision, Sequence, SessionId, TableId, Timestamp, Trigger, abi, probe,
 };
 
 use crate::backtrace::{self, Place};
@@ -28,11 +28,13 @@ pub struct CallContext<'a> {
     pub caller: Identity,
     /// The session that the call is made in, or that a hook is about.
     pub session: Option<SessionId>,
+    /// The call's number in that session. A hook has none.
+    pub sequence: Option<Sequence>,
     /// The assigned time.
     pub time: Timestamp,
     /// The transaction's place in history.
     pub position: Position,
-    /// The batch's seed. The module sees only a hash of this and the position.
+    /// The batch's seed. The module sees only a hash of this and what tells the transaction from any other.
     pub seed: [u8; 16],
     /// The work that the call may do, in nominal microseconds.
     pub budget_us: u32,
@@ -95,6 +97,11 @@ pub struct Instance {
 impl Instance {
     /// What it is an instance of.
     pub fn module(&self) -> &Module {
+        &self.module
+    }
+
+    /// The same, for making another.
+    pub fn shared_module(&self) -> &Arc<Module> {
         &self.module
     }
 
@@ -298,7 +305,7 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.input.extend_from_slice(&header.to_bytes());
     host.input.extend_from_slice(context.arguments);
     host.seed = (context.seed, context.position);
-    host.session = context.session;
+    (host.session, host.sequence) = (context.session, context.sequence);
     host.revision = context.revision;
 }
 

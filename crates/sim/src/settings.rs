@@ -278,6 +278,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         snapshots: draw_snapshot_options(dice),
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
+        scouted_entries: message_bytes % 3,
+        least_scouted_lookups: 1,
         max_queue_wait: dice.millis(1..=1000),
         probation: dice.millis(1..=5000),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),

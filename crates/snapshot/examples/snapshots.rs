@@ -171,6 +171,7 @@ impl Game {
             arguments,
             caller: Identity::OWNER,
             session: None,
+            sequence: None,
             time: Timestamp(0),
             position: Position(self.position),
             seed: [0; 16],

@@ -43,5 +43,5 @@ pub use row::Row;
 pub use store::{Change, Store};
 pub use table::WriteError;
 pub use tables::{Scan, Tables};
-pub use trail::{Level, Trail};
+pub use trail::{Level, Lookups, Trail};
 pub use tree::{Generation, Span, Sweep};

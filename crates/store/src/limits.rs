@@ -33,6 +33,8 @@ pub(crate) const HINTS: usize = 256;
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// The lookups that a [`Trail`](crate::Trail) remembers.
 pub(crate) const TRAIL_STOPS: usize = 19;
+/// The [`Lookups`](crate::Lookups) that are fetched side by side.
+pub(crate) const PREFETCHED_STOPS: usize = 64;
 /// The most that is fetched of one place: a whole leaf of a usual index.
 pub(crate) const MAX_PREFETCH_BYTES: usize = 2047;
 /// A list of changes keeps its room only if that is for no more than this many.

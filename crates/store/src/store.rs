@@ -1,5 +1,6 @@
 //! Writing: transactions, auto-increment and undo.
 
+use std::cell::RefCell;
 use std::iter::once_with;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use reprise_types::{IndexId, Revision, Schema, TableId, Visibility, probe};
 use crate::limits::free_unusual_room;
 use crate::partial_index::PartialIndex;
 use crate::table::{Scratch, StoredTable};
+use crate::trail::{Lookups, Recorder};
 use crate::tree::{Aids, Generation, Hints};
 use crate::{Direction, IndexPredicate, KeyRange, Migration, Row, Scan, Tables, Trail, WriteError};
 
@@ -39,7 +41,7 @@ pub struct Store {
     /// Room to put a primary key together, while `scratch` serves the other indexes.
     primary_key: Vec<u8>,
     hints: Hints,
-    trail: Box<Trail>,
+    recorder: Recorder,
     fired: Option<crate::FiredTimer>,
 }
 
@@ -93,7 +95,7 @@ impl Store {
             scratch: Scratch::default(),
             primary_key: Vec::new(),
             hints: Hints::default(),
-            trail: Box::default(),
+            recorder: Recorder::default(),
         }
     }
 
@@ -123,19 +125,32 @@ impl Store {
 
     #[inline]
     fn aids(&self, table: TableId, index: IndexId) -> Aids<'_> {
-        let (hints, trail) = (&self.hints, Some(&*self.trail));
         Aids {
-            hints,
+            hints: &self.hints,
             table,
             index,
-            trail,
+            recorder: Some(&self.recorder),
         }
     }
 
     /// Has reads leave their trail in another from now on, and hands back the one that they used.
     #[inline]
     pub fn swap_trail(&mut self, other: &mut Box<Trail>) {
-        std::mem::swap(&mut self.trail, other);
+        std::mem::swap(&mut self.recorder.trail, other);
+    }
+
+    /// From now on keeps where every read has looked, for [`take_lookups`](Self::take_lookups).
+    pub fn record_lookups(&mut self) {
+        self.recorder.all = Some(Default::default());
+    }
+
+    /// Those since this was last called.
+    pub fn take_lookups(&mut self) -> Lookups {
+        self.recorder
+            .all
+            .as_ref()
+            .map(RefCell::take)
+            .unwrap_or_default()
     }
 
     /// A view of the rows as they are now, which later writes leave alone.
@@ -359,7 +374,7 @@ impl Store {
             hints: &self.hints,
             table,
             index: IndexId::PRIMARY,
-            trail: None,
+            recorder: None,
         };
         let Some((path, before)) = stored.find_of_size(key, row.len(), Some(aids)) else {
             return Ok(false);

@@ -234,8 +234,8 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub(crate) fn with(mut self, aids: Aids<'a>) -> Self {
-        if let Some(((cursor, _), trail)) = self.cursor.as_ref().zip(aids.trail) {
-            trail.note(cursor.stop(aids.table, aids.index));
+        if let Some(((cursor, _), recorder)) = self.cursor.as_ref().zip(aids.recorder) {
+            recorder.note(cursor.stop(aids.table, aids.index));
         }
         self.aids = Some(Aids {
             index: IndexId::PRIMARY,
@@ -257,7 +257,10 @@ impl<'a> Scan<'a> {
                 let values = std::iter::from_fn(|| self.next_value());
                 batch.clear();
                 batch.extend(values.take(count.min(SCAN_BATCH_ROWS)));
-                rows.get_each(&mut batch);
+                match self.aids.filter(Aids::keeps_all) {
+                    Some(aids) => rows.get_and_note_each(&mut batch, aids),
+                    None => rows.get_each(&mut batch),
+                }
                 (count, taken) = (count - batch.len(), 0);
             }
             let row = *batch.get(taken)?;

@@ -7,12 +7,12 @@
 //! A trail holds paths and not addresses, since every node that is written after a frozen view moves. It is only
 //! ever a hint: a path that has gone stale fetches something useless, and nothing that can be observed depends on any.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use reprise_types::{IndexId, TableId};
 
 use crate::Tables;
-use crate::limits::TRAIL_STOPS;
+use crate::limits::{PREFETCHED_STOPS, TRAIL_STOPS};
 use crate::tree::Path;
 
 /// The places that a transaction's first lookups read.
@@ -21,6 +21,18 @@ use crate::tree::Path;
 pub struct Trail {
     length: Cell<usize>,
     stops: [Cell<Stop>; TRAIL_STOPS],
+}
+
+/// The places that any number of lookups read.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Lookups(Vec<Stop>);
+
+/// Where a store notes its lookups.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub(crate) trail: Box<Trail>,
+    /// Only a store that runs calls ahead of their turn keeps them all.
+    pub(crate) all: Option<RefCell<Lookups>>,
 }
 
 /// A part of the way to a row. To find where it is in memory, the part before it must be read.
@@ -35,7 +47,7 @@ pub enum Level {
 }
 
 /// The end of one lookup.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Stop {
     /// The start of the path to its leaf, which is all of it in a tree of up to a billion leaves.
     path: u32,
@@ -51,12 +63,8 @@ impl Trail {
     /// Starts to bring one level of all that was read into the cache.
     #[inline(always)]
     pub fn follow(&self, tables: &Tables, level: Level) {
-        for stop in self.stops[..self.length.get()].iter().map(Cell::get) {
-            let table = tables.tables.get(usize::from(stop.tree / Stop::INDEXES));
-            let index = usize::from(stop.tree % Stop::INDEXES);
-            if let Some(tree) = table.and_then(|it| it.trees.get(index)) {
-                tree.warm_stop(stop, level);
-            }
+        for stop in &self.stops[..self.length.get()] {
+            stop.get().warm(tables, level);
         }
     }
 
@@ -65,13 +73,51 @@ impl Trail {
     pub fn clear(&mut self) {
         self.length.set(0);
     }
+}
 
+impl Lookups {
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the first of some others, until it has `most`.
+    pub fn extend_to(&mut self, most: usize, others: &Self) {
+        let room = most.saturating_sub(self.len());
+        self.0.extend(others.0.iter().take(room));
+    }
+
+    /// Brings all that they read into the cache. Many go down a level at a time, and so wait for memory at once.
+    pub fn prefetch(&self, tables: &Tables) {
+        for stops in self.0.chunks(PREFETCHED_STOPS) {
+            for level in [Level::Branch, Level::Leaf, Level::Entry] {
+                stops.iter().for_each(|stop| stop.warm(tables, level));
+            }
+        }
+    }
+}
+
+impl Recorder {
     #[inline]
     pub(crate) fn note(&self, stop: Stop) {
-        if let Some(place) = self.stops.get(self.length.get()) {
+        let Trail { length, stops } = &*self.trail;
+        if let Some(place) = stops.get(length.get()) {
             place.set(stop);
-            self.length.update(|length| length + 1);
+            length.update(|length| length + 1);
         }
+        if let Some(all) = &self.all {
+            Self::keep(all, stop);
+        }
+    }
+
+    #[cold]
+    fn keep(all: &RefCell<Lookups>, stop: Stop) {
+        all.borrow_mut().0.push(stop);
     }
 }
 
@@ -94,6 +140,15 @@ impl Stop {
     pub(crate) fn path(self) -> Path {
         Path::starting(self.path)
     }
+
+    #[inline(always)]
+    fn warm(self, tables: &Tables, level: Level) {
+        let table = tables.tables.get(usize::from(self.tree / Self::INDEXES));
+        let index = usize::from(self.tree % Self::INDEXES);
+        if let Some(tree) = table.and_then(|it| it.trees.get(index)) {
+            tree.warm_stop(self, level);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -110,17 +165,17 @@ mod tests {
     fn read_tree() -> (Tree, Trail) {
         let mut builder = Builder::new(LAYOUT, Generation::RESTORED);
         (0..100_000_u32).for_each(|key| builder.push(&(2 * key).to_be_bytes()));
-        let (tree, trail) = (builder.finish(), Trail::default());
+        let (tree, recorder) = (builder.finish(), Recorder::default());
         let aids = Aids {
             hints: &Hints::default(),
             table: TableId(0),
             index: IndexId::PRIMARY,
-            trail: Some(&trail),
+            recorder: Some(&recorder),
         };
         for key in 1..100_u32 {
             tree.get(&(key * 1000).to_be_bytes(), Some(aids)).unwrap();
         }
-        (tree, trail)
+        (tree, *recorder.trail)
     }
 
     #[test]

@@ -60,6 +60,9 @@ features! {
     reaches_outside: 6,
     /// A write that an index refuses pays for the stored row that has its primary key.
     refused_writes_pay_for_rows: 7,
+    /// The random numbers of a session's call follow from its entry, session and sequence, and not from its position.
+    /// So they are known before the entries ahead of it have been run.
+    seeds_follow_calls: 8,
 
     // Visibility rules and the quota.
 

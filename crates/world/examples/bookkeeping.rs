@@ -66,6 +66,7 @@ fn sandbox_alone(runtime: &Runtime, bank: &Bytes) -> Duration {
             arguments: &call.arguments,
             caller: Identity::OWNER,
             session: None,
+            sequence: None,
             time: Timestamp(0),
             position: Position(0),
             seed: [0; 16],

@@ -3,7 +3,9 @@
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Features, Identity, Position, Revision, SessionId, Timestamp, whereabouts};
+use reprise_types::{
+    Features, Identity, Position, Revision, Sequence, SessionId, Timestamp, whereabouts,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::inputs::Spent;
@@ -21,6 +23,8 @@ pub(crate) struct Clock {
     /// No hash covers the time, and a primary's clock never goes back from it. So it is kept twice.
     twin: Timestamp,
     pub(crate) seed: [u8; 16],
+    /// That of the session's call whose reducer is running.
+    pub(crate) sequence: Option<Sequence>,
     pub(crate) revision: Revision,
     /// The latest that has begun. Only an accepted loss begins one.
     pub(crate) era: u64,

@@ -35,7 +35,7 @@ pub use game::Admission;
 pub use game::Candidate;
 pub use game::QuotaUsage;
 pub use game::import_columns;
-pub use game::{FailedTimers, KeptTimer};
+pub use game::{FailedTimers, KeptTimer, ScoutRunner, ScoutView};
 pub use guests::{GuestBytes, GuestNews};
 pub use inputs::{attempt_of, hash_of_action};
 pub use output::{

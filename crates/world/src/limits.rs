@@ -260,3 +260,8 @@ pub(crate) const MAX_RESTORE_MARK_BYTES: usize = 256;
 
 /// The earlier worlds that a restored one remembers coming from.
 pub(crate) const MAX_ANCESTORS: usize = 256;
+
+/// The most lookups that a scout reports for one batch. What more would fetch does not fit in a core's cache.
+pub(crate) const MAX_SCOUTED_LOOKUPS: usize = 4096;
+/// A scout passes over a reducer once this many of its calls in a row have read little.
+pub(crate) const SCOUTED_TRIALS: usize = 3;

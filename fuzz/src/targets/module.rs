@@ -55,6 +55,7 @@ fn try_out(wasm: &[u8]) -> Result<(), String> {
             arguments: &[],
             caller: PLAYER,
             session: None,
+            sequence: None,
             time: START,
             position: Position(1),
             seed: [0; 16],

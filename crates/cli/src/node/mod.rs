@@ -40,6 +40,8 @@ use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 2;
+/// On fewer, the jobs that run calls ahead of a replay would take their time from that replay.
+const LEAST_CORES_FOR_SCOUTS: usize = 4;
 /// Up to this many, there is one for each core. Small worlds run beside their gateways, and are most of a fleet's work.
 const FEW_GATEWAYS: usize = 4;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
@@ -389,11 +391,11 @@ impl Node {
             view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,
             allowed_http: self.allow_http.clone(),
-            tuning: self.tuning(),
+            tuning: self.tuning(cores),
         })
     }
 
-    fn tuning(&self) -> Tuning {
+    fn tuning(&self, cores: usize) -> Tuning {
         let usual = Tuning::default();
         let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
@@ -403,6 +405,7 @@ impl Node {
             disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
             awake_copies: reprise_os::process::address_limit()
                 .map_or(usual.awake_copies, Tuning::awake_copies_within),
+            scouted_entries: usual.scouted_entries * usize::from(cores >= LEAST_CORES_FOR_SCOUTS),
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {

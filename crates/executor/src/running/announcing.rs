@@ -5,6 +5,7 @@ use reprise_actor::{
     UnauditedDirectory,
 };
 use reprise_snapshot::Label;
+use reprise_store::free_unusual_room;
 use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::probe::reached;
 use reprise_types::{Features, Guarded, LogLevel, Moment, WorldId};
@@ -79,7 +80,7 @@ impl Running {
             default_quota_bytes: self.world.default_quota_bytes(),
             cap_bytes: self.world.cap_bytes(),
             catalog_version: self.catalog_version,
-            timings: std::mem::take(&mut self.timings),
+            timings: self.timings.drain(..).collect(),
             departures: std::mem::take(&mut self.departures),
             processes: self.world.attached_processes().collect(),
             queries: self.frozen_views.jobs(),
@@ -106,6 +107,7 @@ impl Running {
             agreed_directory: self.agreed_directory.clone(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
+        free_unusual_room(&mut self.timings);
     }
 
     /// Tells the other actors what the directory says, if this is the directory and passes its audit. It does

@@ -13,6 +13,7 @@ use reprise_actor::{
 use reprise_query::ChangeLog;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
+use reprise_world::Notice;
 
 use super::Running;
 use crate::limits::{HANDOVER_BYTES, MAX_UNPINGED_BYTES};
@@ -22,7 +23,7 @@ pub(super) struct Handover {
     /// The entries since the last one.
     pub changes: ChangeLog,
     /// How long all those before them took to run.
-    measured: Duration,
+    pub measured: Duration,
     /// What has been handed over since the last ping.
     unpinged_bytes: usize,
     pinged_at: Moment,
@@ -53,14 +54,15 @@ impl Running {
 
     pub(super) fn hand_over(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {
         let (config, boot) = (&self.process.config, self.process.boot);
-        let mut notices: Vec<_> = config.view_actor_ids().map(|_| Vec::new()).collect();
-        for notice in self.output.notices.drain(..) {
-            if (notice.to.node, notice.to.boot) == (config.node, boot) {
-                let actor = config.view_actor_of(Ticket(notice.to.ticket).gateway());
-                notices[usize::from(actor.0)].push(notice);
-                self.handover.unpinged_bytes += HANDOVER_BYTES;
-            }
+        let is_ours = |it: &Notice| (it.to.node, it.to.boot) == (config.node, boot);
+        let count = self.output.notices.iter().filter(|it| is_ours(it)).count();
+        let room = |_| Vec::with_capacity(count.div_ceil(config.view_actors.into()));
+        let mut notices: Vec<_> = config.view_actor_ids().map(room).collect();
+        for notice in self.output.notices.drain(..).filter(is_ours) {
+            let actor = config.view_actor_of(Ticket(notice.to.ticket).gateway());
+            notices[usize::from(actor.0)].push(notice);
         }
+        self.handover.unpinged_bytes += count * HANDOVER_BYTES;
         let changes = self.handover.changes.take();
         let measured = self.effort.measured;
         let ran_for = measured - std::mem::replace(&mut self.handover.measured, measured);

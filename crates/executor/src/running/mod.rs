@@ -6,6 +6,7 @@ mod corruption;
 mod failed_timers;
 mod handover;
 mod revisions;
+mod scouting;
 mod serving;
 mod snapshots;
 mod timer_slack;
@@ -32,11 +33,15 @@ use reprise_world::{Frozen, GuestBytes, Output, World};
 
 use self::catalog_versions::is_step_of_upgrade;
 use self::handover::Handover;
+use self::scouting::Scouting;
 use self::timer_slack::TimerSlack;
 use super::candidates::Candidates;
 use super::checks::{Checks, HashQuorum};
 use super::timings::{Summing, apply_timed};
-use crate::limits::{FIRST_UNANNOUNCED, LONG_ENTRY, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::limits::{
+    FIRST_UNANNOUNCED, LEAST_UNANNOUNCED_TIME, LONG_ENTRY, MAX_QUICK_UNANNOUNCED, MAX_UNANNOUNCED,
+    REPLAY_US_PER_POSITION,
+};
 
 pub(super) struct Running {
     pub world: World,
@@ -68,6 +73,7 @@ pub(super) struct Running {
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
     handover: Handover,
+    scouting: Scouting,
     catalog_version: CatalogVersion,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
@@ -148,6 +154,7 @@ impl Running {
             checks,
             wanted_snapshot: None,
             handover: Handover::default(),
+            scouting: Scouting::default(),
             catalog_version: CatalogVersion {
                 generation,
                 publishes: 0,
@@ -233,13 +240,26 @@ impl Running {
                 self.announce(effects);
                 return Ok(if is_long { Break(()) } else { Continue(()) });
             }
-            if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
+            if self.has_enough_to_announce() {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
                 self.list(effects)?;
                 self.announce(effects);
             }
         }
         self.list(effects).map(Continue)
+    }
+
+    /// Each announcement wakes two other threads. So a world that is behind, and whose calls are very quick, gathers more.
+    fn has_enough_to_announce(&self) -> bool {
+        let count = self.handover.changes.len() + self.output.notices.len();
+        let is_hasty = self.unannounced_limit == MAX_UNANNOUNCED
+            && self.effort.measured < self.handover.measured + LEAST_UNANNOUNCED_TIME;
+        count
+            > if is_hasty {
+                MAX_QUICK_UNANNOUNCED
+            } else {
+                self.unannounced_limit
+            }
     }
 
     fn begin_entry(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
@@ -255,6 +275,7 @@ impl Running {
         self.applied.index.0 += 1;
         self.applied.epoch = entry.epoch;
         whereabouts::enter(self.applied.world, self.applied.index);
+        self.prefetch_entry();
         if let Some(batch) = batch {
             self.effort.log_bytes += entry.data.len() as u64;
             self.unfinished = Some((entry, batch.map_err(|error| self.fault(error))?, 0));
@@ -319,6 +340,8 @@ impl Running {
                 changes_before: event.changes_before - changes,
             });
             (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
+            // The next entry's changes then go where these were, which is in the cache.
+            self.output.changes.truncate(changes);
         }
 
         self.add_upgrade_predicates();

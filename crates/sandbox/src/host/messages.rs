@@ -2,7 +2,9 @@
 
 use reprise_store::Row;
 use reprise_types::limits::MAX_ROW_BYTES;
-use reprise_types::{Bytes, Failure, FailureKind, Identity, LogLevel, TableKind, abi, row};
+use reprise_types::{
+    Bytes, Failure, FailureKind, Features, Identity, LogLevel, TableKind, abi, row,
+};
 
 use super::Host;
 use super::guest::{Guest, Span};
@@ -27,10 +29,16 @@ impl Host {
         self.check_reach("random numbers")?;
         guest.pay(price::SEED)?;
         let (batch_seed, position) = self.seed;
-        let mut material = [0; 24];
+        let call = self.session.zip(self.sequence);
+        let (words, length) = match call.filter(|_| Features::at(self.revision).seeds_follow_calls)
+        {
+            Some((session, sequence)) => ([session.0, sequence.0], 32),
+            None => ([position.0, 0], 24),
+        };
+        let mut material = [0; 32];
         material[..16].copy_from_slice(&batch_seed);
-        material[16..].copy_from_slice(&position.0.to_le_bytes());
-        let seed: [u8; abi::SEED_BYTES] = blake3::hash(&material).into();
+        material[16..].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        let seed: [u8; abi::SEED_BYTES] = blake3::hash(&material[..length]).into();
         guest.write(out as usize, &seed)
     }
 

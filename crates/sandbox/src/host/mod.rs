@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::limits::MAX_RESULT_BYTES;
-use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, SessionId, abi};
+use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, Sequence, SessionId, abi};
 use wasmtime::{Caller, Engine, Linker};
 
 use self::guest::Guest;
@@ -38,6 +38,7 @@ pub(crate) struct Host {
     /// Whether the call is of a migration function, whose effects no world would keep.
     pub(crate) sees_only_its_row: bool,
     pub(crate) session: Option<SessionId>,
+    pub(crate) sequence: Option<Sequence>,
     pub(crate) endings: Vec<Ending>,
     /// The instance's, during a call of a module that imports `outside`.
     pub(crate) outside: Option<Box<outside::OutsideCall>>,
@@ -67,6 +68,7 @@ impl Host {
             revision: Revision::FIRST,
             sees_only_its_row: false,
             session: None,
+            sequence: None,
             endings: Vec::new(),
             outside: None,
             events: Vec::new(),

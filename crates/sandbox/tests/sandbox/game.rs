@@ -134,6 +134,7 @@ pub(crate) const CONTEXT: CallContext<'static> = CallContext {
     arguments: &[],
     caller: Identity(77),
     session: None,
+    sequence: None,
     time: Timestamp(1_000_000),
     position: Position(5),
     seed: [9; 16],

@@ -3,7 +3,9 @@
 use proptest::prelude::*;
 use reprise_sandbox::{CallContext, Event};
 use reprise_types::abi::{self, Scanned};
-use reprise_types::{Blob, Data, FailureKind, Field, LogLevel, Position, Revision, Type, wire};
+use reprise_types::{
+    Blob, Data, FailureKind, Field, LogLevel, Position, Revision, Sequence, SessionId, Type, wire,
+};
 
 use crate::game::*;
 
@@ -82,6 +84,32 @@ fn a_seed_depends_on_the_batch_and_the_position() {
     assert_eq!(seed(1, 1), seed(1, 1));
     assert_ne!(seed(1, 1), seed(1, 2));
     assert_ne!(seed(1, 1), seed(2, 1));
+}
+
+#[test]
+fn the_seed_of_a_sessions_call_depends_on_its_number_and_under_earlier_revisions_on_its_position() {
+    let body = "(call $seed (i32.const 1000)) (call $give (i32.const 1000) (i32.const 32))";
+    let mut game = Game::new("", body);
+    let mut seed = |revision, batch, (session, sequence), position| {
+        let context = CallContext {
+            revision: Revision(revision),
+            seed: [batch; 16],
+            session: Some(SessionId(session)),
+            sequence: Option::map(sequence, Sequence),
+            position: Position(position),
+            ..CONTEXT
+        };
+        game.call(context).result.unwrap()
+    };
+
+    let first = seed(8, 1, (1, Some(1)), 1);
+    assert_eq!(seed(8, 1, (1, Some(1)), 2), first);
+    assert_ne!(seed(8, 2, (1, Some(1)), 1), first);
+    for other in [(2, Some(1)), (1, Some(2)), (1, None)] {
+        assert_ne!(seed(8, 1, other, 1), first);
+    }
+    assert_eq!(seed(7, 1, (1, Some(1)), 2), seed(8, 1, (1, None), 2));
+    assert_ne!(seed(7, 1, (1, Some(1)), 2), seed(7, 1, (1, Some(1)), 1));
 }
 
 #[test]

@@ -16,7 +16,7 @@ mod world;
 
 use std::rc::Rc;
 
-use reprise_types::{Identity, Position, Revision, SessionId, TableId, Timestamp, Value};
+use reprise_types::{Identity, Position, Revision, Sequence, SessionId, TableId, Timestamp, Value};
 
 pub use rows::Rows;
 pub use state::{Conflict, State, pack_all};
@@ -37,6 +37,8 @@ pub struct Transaction {
     pub caller: Identity,
     /// The session that it is made in, or is about.
     pub session: Option<SessionId>,
+    /// The call's number in that session.
+    pub sequence: Option<Sequence>,
     /// The players whose sessions it ends.
     pub endings: Vec<Identity>,
     /// Whether it will be undone however it ends, as when `connect` is asked about an HTTP call.

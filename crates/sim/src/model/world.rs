@@ -317,6 +317,7 @@ impl Model {
             events: Vec::new(),
             caller,
             session,
+            sequence: None,
             endings: Vec::new(),
             is_trial: false,
             time: self.time,
@@ -380,6 +381,9 @@ impl Model {
             Source::Key(_) | Source::Unkeyed(_) | Source::World => None,
         };
         let mut transaction = self.begin(caller, session);
+        if let Source::Call(_, sequence) = source {
+            transaction.sequence = Some(sequence);
+        }
         let result = self.game.run(&mut transaction, reducer, arguments);
         let result = match result {
             Ok(_) if self.outgrows_room(Some(reducer), &transaction.state) => {

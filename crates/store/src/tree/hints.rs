@@ -8,8 +8,8 @@ use std::cell::Cell;
 use reprise_types::{IndexId, TableId};
 
 use super::layout::{MIX, Probe};
-use crate::Trail;
 use crate::limits::{BRANCH_CHILDREN, HINTS, LEAF_ENTRIES, MAX_DEPTH};
+use crate::trail::Recorder;
 
 /// The place of a child in each branch from the root down, and then that of an entry in its leaf.
 #[derive(Clone, Copy, Default)]
@@ -33,11 +33,19 @@ pub(crate) struct Aids<'a> {
     /// Whose tree it is, since many tables have the same keys.
     pub(crate) table: TableId,
     pub(crate) index: IndexId,
-    pub(crate) trail: Option<&'a Trail>,
+    pub(crate) recorder: Option<&'a Recorder>,
 }
 
 const STEP_BITS: u32 = BRANCH_CHILDREN.ilog2();
 const _: () = assert!(MAX_DEPTH as u32 * STEP_BITS + LEAF_ENTRIES.ilog2() <= u64::BITS);
+
+impl Aids<'_> {
+    /// Whether every lookup is to be noted, and not only those that a trail is for.
+    #[inline]
+    pub(crate) fn keeps_all(&self) -> bool {
+        self.recorder.is_some_and(|it| it.all.is_some())
+    }
+}
 
 impl Path {
     /// Goes on to the child or entry at `place`, from a node that has `depth` branches above it.

@@ -58,6 +58,16 @@ impl Tree {
         }
     }
 
+    /// The same, and then notes where each was, by a second search that finds everything in the cache.
+    #[cold]
+    pub(crate) fn get_and_note_each<'a>(&'a self, keys: &mut [&'a [u8]], aids: Aids<'_>) {
+        let sought: ArrayVec<_, SCAN_BATCH_ROWS> = keys.iter().copied().collect();
+        self.get_each(keys);
+        for key in sought {
+            self.find(key, Some(aids));
+        }
+    }
+
     /// The entry at the end of any path, if there is one and it has the key.
     #[inline(always)]
     fn follow(&self, path: Path, probe: Probe<'_>) -> Option<Found<'_>> {
@@ -89,11 +99,11 @@ impl Tree {
         if let Some(Aids {
             table,
             index,
-            trail: Some(trail),
+            recorder: Some(recorder),
             ..
         }) = aids
         {
-            trail.note(Stop::new(table, index, path, depth, probe.tag()));
+            recorder.note(Stop::new(table, index, path, depth, probe.tag()));
         }
         let (place, entry) = leaf.find(self.layout, probe)?;
         Some((path.then(depth, place), entry))

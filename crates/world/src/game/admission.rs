@@ -194,6 +194,7 @@ impl Game {
             arguments,
             caller,
             session: None,
+            sequence: None,
             time,
             position: clock.position,
             // The real seed is for the call that follows, and a refusal's text must not give it away.

@@ -16,6 +16,7 @@ mod restoring;
 mod retired;
 #[cfg(debug_assertions)]
 mod sabotage;
+mod scout;
 mod signatures;
 mod timer_bursts;
 pub(crate) mod timers;
@@ -48,6 +49,7 @@ pub use self::quota::QuotaUsage;
 pub(crate) use self::relapses::Relapses;
 pub(crate) use self::restoring::in_steps;
 pub(crate) use self::retired::Retired;
+pub use self::scout::{ScoutRunner, ScoutView};
 use self::signatures::Signed;
 use self::timers::{Firing, TimerTable};
 pub(crate) use self::trace::Trace;
@@ -389,6 +391,7 @@ impl Game {
                     arguments,
                     caller,
                     session,
+                    sequence: clock.sequence,
                     time: clock.time,
                     position: clock.position,
                     seed: clock.seed,

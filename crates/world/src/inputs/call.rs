@@ -79,7 +79,10 @@ fn answer(
         (Turn::Next, invocation) => {
             let answer = match (refusal, invocation) {
                 (None, Some(it)) => game.leaving(trails.renew(&it.reducer), |game| {
-                    game.invoke(it, caller, Some(call.session), clock, out)
+                    clock.sequence = Some(call.sequence);
+                    let answer = game.invoke(it, caller, Some(call.session), clock, out);
+                    clock.sequence = None;
+                    answer
                 })?,
                 _ => refusal.cloned().map_or_else(superseded, Answer::NeverRuns),
             };

@@ -83,6 +83,11 @@ impl Sessions {
         self.by_opening.values().copied().collect()
     }
 
+    /// Whose each session is, in no particular order.
+    pub(crate) fn callers(&self) -> impl Iterator<Item = (SessionId, Identity)> {
+        (self.by_opening.iter()).map(|(&(identity, _), &id)| (id, identity))
+    }
+
     pub(crate) fn opened_with(&self, identity: Identity, nonce: u64) -> Option<SessionId> {
         self.by_opening.get(&(identity, nonce)).copied()
     }

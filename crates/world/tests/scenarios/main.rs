@@ -28,6 +28,7 @@ mod restore_records;
 mod restoring;
 mod revisions;
 mod roles;
+mod scouting;
 mod sessions;
 mod sieving;
 mod stage;

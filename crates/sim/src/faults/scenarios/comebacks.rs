@@ -7,6 +7,25 @@ use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 impl Simulation {
+    /// A replica's executor falls far behind, again and again, and works the backlog off with scouts ahead of it.
+    pub(super) fn backlog_is_scouted(&mut self) -> Checked {
+        self.settings.tuning.scouted_entries = 2;
+        self.settings.tuning.least_scouted_lookups = 1;
+        self.settings.tuning.batching_worlds = u32::MAX;
+        self.settings.tuning.lost_entries = u64::MAX;
+        self.settings.longest_job_us = 500;
+        let world = self.play()?;
+        for _ in 0..3 {
+            self.until_settled()?;
+            let ([.., replica], until) = (self.cast(world), self.now() + ms(3000));
+            if let Some(process) = &mut self.machine(replica).process {
+                process.schedule(Address::Executor(world)).starved = Some((ms(1000), until));
+            }
+            self.run_for(ms(3500))?;
+        }
+        self.finish()
+    }
+
     /// One copy is slow to replay its log. The others wait for it, but not for ever.
     pub(super) fn crowd_waits_for_a_slow_replay(&mut self) -> Checked {
         self.settings.tuning.crowd_players = 1;

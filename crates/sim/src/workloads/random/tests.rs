@@ -220,6 +220,7 @@ impl Pair {
         let reducer = schema.reducer(schema.reducer_for(trigger).unwrap());
         let mut transaction = Transaction {
             session: None,
+            sequence: None,
             endings: Vec::new(),
             is_trial: false,
             state: self.state.clone(),

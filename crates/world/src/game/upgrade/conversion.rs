@@ -162,6 +162,7 @@ impl Converter {
                 arguments,
                 caller: Identity::WORLD,
                 session: None,
+                sequence: None,
                 time: Timestamp(0),
                 position: Position(0),
                 seed: [0; 16],

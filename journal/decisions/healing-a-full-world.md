@@ -1,0 +1,61 @@
+# Healing a world whose thread is nearly full
+
+It follows [replay by measured time](measured-replay.md).
+
+## The problem
+
+With 4 GB of cold, indexed rows, costly calls and a background job, a restarted copy took 64 s to serve, a rebuilt one 90, and a cold start 79. The targets are 20, 40 and 20.
+`heavy-calls --full` is now that run. It measures the thread and corrects the players' pace until the thread is 92% busy, so a faster build or machine is no easier off.
+
+A copy that begins `g` seconds behind a world whose replay fills a share `r` of a thread needs `g r / (1 - r)`. So there are two things to cut.
+
+| | Made of | Before |
+|---|---|---|
+| `g` | The snapshot's age, any absence, fetching and loading | A snapshot is read back whole by one job, and the copy then rests for as long again. So its age grows with the world |
+| `r` | What play puts in the log, times the cost of replaying that | The same as the thread's load. At 0.92 each second behind costs 11.5, and a background job takes whatever calls leave |
+
+## Scouts: replay that is faster than play
+
+Over half of a costly call is waiting for memory, since each lookup is a chain of misses and the next lookup's key depends on it. A trail cannot help, as it only repeats the session's last call.
+But a copy that is behind knows its inputs ahead. So jobs run the coming calls on a frozen view, roll each back, and keep only the paths of its lookups. The executor fetches those side by side, a level at a time, just before the entry.
+
+On a bare world of 2 GB, six rounds of 3,000 calls of `prospect` each way, in turn, on a busy machine. The scouts ran a whole round ahead, so the cache kept nothing of theirs.
+
+| µs a call | |
+|---|---|
+| As in play | 132, 89, 91, 119, 140, 101 |
+| After a scout | 47, 52, 80, 73, 51, 70 |
+| Of that, fetching its 145 paths | 10, 10, 21, 17, 10, 13 |
+| The scout, on its own core | 125, 99, 182, 150, 144, 114 |
+
+**A call's random numbers had to change.** They were a hash of the batch's seed and the position, and no one knows a position before every earlier tick has fired its timers. A scout would have drawn other rows.
+From revision 8, a session's call hashes its session and sequence in place of its position. A client chooses those, but before the batch's seed is drawn. Timers, hooks and HTTP calls are as they were, and are not scouted.
+
+| Not chosen | Why |
+|---|---|
+| Keeping the scouts' writes, and only checking their reads | It would save the module's own time too, but an outcome would depend on it. A wrong path costs only time |
+| Addresses in place of paths | Each leaf that the world writes under a frozen view moves, and paths were there already |
+| A peer sends what its own calls read | Its trees have another shape, so it would send keys, and pay for them in play. In a cold start there is no such peer |
+| Scouts only between two ticks, where positions are known | That is a millisecond of work, so every scout would need a view of its own |
+| Scouts in play | An entry is run as soon as it is committed, so there is no time to be ahead in. A primary that falls behind does get them |
+
+Scouts give way where they would not help. A reducer is passed over once three calls in a row have made under 24 lookups, and after eight fruitless jobs there are none for 16,384 entries.
+There are none on a node that is batching, is short of memory or has under four cores, nor for a module that declares its memory, nor in a world that has ever taken the process down.
+
+## Slack while a voter is behind
+
+A voter that is 320 ms behind already told its peers. The primary now holds background timers to a hundredth of the thread meanwhile, and a backlog of ordinary timers to their half.
+Deep pipelines shrink as they do for a slow gateway: in the scheduler's model they went from all of the thread to 30%. Without that, a replica could never catch up with `transfer`.
+
+Players' own calls are not slowed. They would be refused to mend a world that is serving them, and giving way begins with background work.
+An absent voter slows nothing either, since it may be away for days.
+
+## Recent snapshots
+
+While the thread is over half busy, a snapshot is read back by one job for each 1.25 GiB, up to four. So up to 5 GiB, the time that one takes no longer grows with the world.
+
+| Not chosen | Why |
+|---|---|
+| Patches in between, which are not read back | It would cost fewer cores. But only a snapshot that has been read back may be lent, so a rebuild would gain nothing |
+| Those as differences from the last proven one | A leaf remembers only two generations, so one that is written in two would go out whole, at 40 times the size |
+| Reading back only the patch | It does not know the hashes of the rows that it replaces |
