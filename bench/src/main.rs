@@ -238,11 +238,7 @@ fn run(scenario: Scenario, options: &Options) -> Result<ExitCode> {
         Scenario::IdleFleet(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::LaunchNight(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, options, seed),
-        Scenario::HeavyCalls(plan) => measure(
-            |options, seed| scenarios::large_world::heavy_calls::run(&plan, options, seed),
-            options,
-            seed,
-        ),
+        Scenario::HeavyCalls(it) => measure(|options, seed| it.run(options, seed), options, seed),
         Scenario::LargeModule => measure(scenarios::large_module::run, options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, options, seed),
         Scenario::Thinkers => measure(scenarios::thinkers::run, options, seed),

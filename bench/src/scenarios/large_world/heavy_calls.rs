@@ -34,11 +34,17 @@ pub(crate) struct Plan {
     full: bool,
 }
 
-pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
+impl Plan {
+    pub(crate) fn run(&self, options: &Options, seed: u64) -> Result<Report> {
+        run(self.full, options, seed)
+    }
+}
+
+fn run(is_full: bool, options: &Options, seed: u64) -> Result<Report> {
     let mut venue = Venue::open(options, "prospecting")?;
     venue.nodes()?;
     let world = venue.world.clone();
-    let gigabytes = if plan.full { FULL_GIGABYTES } else { GIGABYTES };
+    let gigabytes = if is_full { FULL_GIGABYTES } else { GIGABYTES };
     let size = Size {
         gigabytes: options.gb.unwrap_or(gigabytes),
         ..busy_world::size(options)
@@ -49,7 +55,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let game = Game::start(&venue, size, seed)?;
     game.gather_with("prospect")?;
     game.warm_up();
-    if plan.full {
+    if is_full {
         fill_thread(&game, &venue)?;
     }
 
