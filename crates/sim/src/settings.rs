@@ -278,8 +278,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         snapshots: draw_snapshot_options(dice),
         snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
-        scouted_entries: message_bytes % 3,
-        least_scouted_lookups: 1,
         max_queue_wait: dice.millis(1..=1000),
         probation: dice.millis(1..=5000),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
@@ -311,6 +309,9 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         spare_players: 1,
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
+        // Backlogs are short, and calls read few rows.
+        scouted_entries: 2,
+        least_scouted_lookups: 1,
         // So that a few players fill a node, in some runs.
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,
