@@ -318,7 +318,7 @@ pub(crate) const COMPILE_MEMORY_PER_BYTE: u64 = 192;
 /// What they may make of it.
 pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 256 << 20;
 /// The machine code of a module of this size is kept on disk.
-pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 512 << 10;
+pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 256 << 10;
 /// The most machine code that is kept there...
 pub(crate) const CODE_CACHE_BYTES: u64 = 1 << 30;
 /// ...or one part in this many of the disk's free space, if that is less.

@@ -241,7 +241,7 @@ fn credentials(settings: &Settings) -> Credentials {
 }
 
 /// One for each core, within bounds.
-fn threads((least, most): (usize, usize)) -> usize {
+pub(crate) fn threads((least, most): (usize, usize)) -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     cores.clamp(least, most)
 }

@@ -48,8 +48,12 @@ impl Batch {
     /// An entry's checks, without the cost of decoding its inputs.
     pub fn peek_checks(data: &[u8]) -> Vec<Check> {
         let mut encoded = seal::contents(data);
-        let head = wire::take::<(Timestamp, [u8; 16], Vec<Check>)>(&mut encoded);
-        head.map_or_else(|_| Vec::new(), |(.., checks)| checks)
+        // Taking the seed through serde, a byte at a time, would be most of the cost.
+        let rest = wire::take::<Timestamp>(&mut encoded)
+            .ok()
+            .and(encoded.get(16..));
+        rest.and_then(|mut it| wire::take(&mut it).ok())
+            .unwrap_or_default()
     }
 }
 

@@ -37,6 +37,10 @@ pub trait Folder: Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
+    /// How many threads may work on a log that is being opened here.
+    fn threads(&self) -> usize {
+        1
+    }
 }
 
 /// An open file.

@@ -30,6 +30,16 @@ pub(super) struct Contents {
 impl Contents {
     /// Applies an item that is, or is about to be, at `place`.
     pub(super) fn apply(&mut self, item: Item, place: Place) {
+        self.apply_if(|_| true, item, place);
+    }
+
+    /// The same, unless it concerns only one world, which is not wanted.
+    pub(super) fn apply_if(
+        &mut self,
+        is_wanted: impl Fn(WorldId) -> bool,
+        item: Item,
+        place: Place,
+    ) {
         let world = match item {
             Item::Life(life) => return self.life = life,
             Item::Lineage(_) => return,
@@ -63,7 +73,12 @@ impl Contents {
             Item::Record(Record { world, .. })
             | Item::Summary(world, _)
             | Item::Progress(world, _)
-            | Item::Carried(world, ..) => world,
+            | Item::Carried(world, ..)
+                if is_wanted(world) =>
+            {
+                world
+            }
+            _ => return,
         };
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
@@ -75,11 +90,18 @@ impl Contents {
                 (world.summary, world.nonce, world.has_abandoned) = (*summary, None, false);
                 (world.archived, world.asleep, world.owed) = (None, None, None);
             }
+            Item::Progress(_, progress) if world.is_known_to_be_at(progress) => return,
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
             Item::Life(_) | Item::Lineage(_) => {}
         }
         world.settle(live);
+    }
+
+    /// Takes in the other worlds of the same log.
+    pub(super) fn absorb(&mut self, mut other: Self) {
+        self.worlds.append(&mut other.worlds);
+        self.live.absorb(other.live);
     }
 
     /// For when an unreadable frame may have replaced any of them.
@@ -201,10 +223,12 @@ impl Contents {
         &self,
         recovery_reason: Option<RecoveryReason>,
         damage: Option<Damage>,
+        threads: usize,
     ) -> Recovered {
-        let worlds = self.worlds.iter();
+        let worlds = Vec::from_iter(&self.worlds);
+        let log = |&(&id, world): &(&WorldId, &World)| (id, world.log());
         Recovered {
-            worlds: worlds.map(|(&id, world)| (id, world.log())).collect(),
+            worlds: super::parallel::map(threads, &worlds, log, |logs| logs.collect()),
             recovery_reason,
             damage,
             life: self.life,

@@ -12,6 +12,7 @@ mod holes;
 mod limits;
 mod marks;
 mod others;
+mod parallel;
 mod recap;
 mod recover;
 mod replay;
@@ -104,7 +105,7 @@ impl Log {
     ) -> Result<(Self, Recovered), OpenError> {
         let mut found = Found::in_folder(&*folder, owner)?;
         found.confirm_bad_sectors(&*folder)?;
-        let (mut contents, damage) = found.replay()?;
+        let (mut contents, damage) = found.replay(folder.threads())?;
         let others = found.others(&*folder, (owner, contents.founding))?;
         let mut marks = Marks::load(mark);
         let disk = contents.life.disk;
@@ -142,7 +143,7 @@ impl Log {
 
         let recovered = Recovered {
             predecessor,
-            ..contents.recovered(recovery_reason, damage)
+            ..contents.recovered(recovery_reason, damage, folder.threads())
         };
         let mut log = Self {
             owner,
@@ -178,10 +179,10 @@ impl Log {
             return Ok(None);
         };
         let found = Found::in_folder(folder, owner)?;
-        let (contents, damage) = found.replay()?;
+        let (contents, damage) = found.replay(folder.threads())?;
         Ok(Some((
             owner,
-            contents.recovered(found.recovery_reason(None), damage),
+            contents.recovered(found.recovery_reason(None), damage, folder.threads()),
         )))
     }
 

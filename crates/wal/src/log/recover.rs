@@ -10,7 +10,6 @@ use std::io;
 
 use reprise_types::{FoundingId, probe};
 
-use super::OpenError;
 use super::contents::Contents;
 use super::format::{CONDEMNED, VERDICT};
 use super::format::{Frame, Lineage, Link, SegmentHeader, segment_name, segment_number};
@@ -18,6 +17,7 @@ use super::limits::EVIDENCE_FILES;
 use super::others;
 use super::replay::Replay;
 use super::scan::{Scanned, read_file};
+use super::{OpenError, parallel};
 use crate::{Damage, Folder, Owner, RecoveryReason, sectors};
 
 /// A file that is written only to see that the disk works.
@@ -87,21 +87,27 @@ impl Found {
     fn follow_back(&mut self, folder: &dyn Folder, owner: Owner) -> Result<(), OpenError> {
         let floor = self.last_frame().map_or(0, |frame| frame.header.floor);
         let lineage = self.chain.first().and_then(Scanned::lineage);
-        for &number in self.files.range(floor.min(self.head())..self.head()).rev() {
-            let next = self.chain.last().expect("there is a head");
-            if next.previous.is_some_and(|previous| number > previous) {
-                continue;
+        let numbers = self.files.range(floor.min(self.head())..self.head());
+        let numbers = Vec::from_iter(numbers.rev().copied());
+        let read = |&number: &u64| (number, Scanned::read(folder, owner, number));
+        parallel::map(folder.threads(), &numbers, read, |segments| {
+            for (number, segment) in segments {
+                let next = self.chain.last().expect("there is a head");
+                if next.previous.is_some_and(|previous| number > previous) {
+                    continue;
+                }
+                let mut segment = segment?;
+                self.bad.insert(number, segment.bad.clone());
+                if !segment.end_at(next.frames[0].header.previous) {
+                    lineage.iter().for_each(|it| segment.keep_within(it));
+                    (self.damaged).extend(next.previous.filter(|_| next.has_its_start()));
+                }
+                if !segment.frames.is_empty() {
+                    self.chain.push(segment);
+                }
             }
-            let mut segment = Scanned::read(folder, owner, number)?;
-            self.bad.insert(number, segment.bad.clone());
-            if !segment.end_at(next.frames[0].header.previous) {
-                lineage.iter().for_each(|it| segment.keep_within(it));
-                (self.damaged).extend(next.previous.filter(|_| next.has_its_start()));
-            }
-            if !segment.frames.is_empty() {
-                self.chain.push(segment);
-            }
-        }
+            Ok::<_, OpenError>(())
+        })?;
         if self.chain.last().is_some_and(|it| it.number > floor) {
             self.damaged.insert(floor);
             // A segment is removed only once the frame that frees it is durable. If there is a tail, that
@@ -260,21 +266,36 @@ impl Found {
         }
     }
 
-    pub(super) fn replay(&self) -> Result<(Contents, Option<Damage>), OpenError> {
-        let mut replay = Replay::default();
+    /// Each thread reads every item, and keeps its own share of the worlds. So they pass nothing to each other.
+    pub(super) fn replay(&self, threads: usize) -> Result<(Contents, Option<Damage>), OpenError> {
+        // Even a simulator's one thread makes two shares, so that it tests how they are joined.
+        let count = threads.max(2) as u64;
+        let replay = |&share: &u64| self.replay_share(Replay::of_share(share, count));
+        parallel::map(threads, &Vec::from_iter(0..count), replay, |shares| {
+            let (mut contents, mut damage) = shares.next().expect("there are two")?;
+            for share in shares {
+                let (more, more_damage) = share?;
+                contents.absorb(more);
+                damage.holed.extend(more_damage.holed);
+                damage.harmed.extend(more_damage.harmed);
+            }
+            damage.holed.sort_unstable();
+            damage.harmed.sort_unstable();
+            damage.files = self.damaged.iter().map(|&it| segment_name(it)).collect();
+            if self.chain.iter().any(|it| it.is_unnamed) {
+                contents.founding = Some(FoundingId::UNNAMED);
+            }
+            Ok((contents, Some(damage).filter(|it| *it != Damage::default())))
+        })
+    }
+
+    fn replay_share(&self, mut replay: Replay) -> Result<(Contents, Damage), OpenError> {
         for segment in self.chain.iter().rev() {
             let replayed = replay.segment(segment);
             replayed.ok_or_else(|| OpenError::Unreadable(segment_name(segment.number)))?;
         }
-        if self.chain.iter().any(|it| it.is_unnamed) {
-            replay.contents.founding = Some(FoundingId::UNNAMED);
-        }
-        let damage = Damage {
-            files: self.damaged.iter().map(|&it| segment_name(it)).collect(),
-            ..(replay.contents).close_holes(self.last().sequence.saturating_add(1))
-        };
-        let is_damaged = damage != Damage::default();
-        Ok((replay.contents, is_damaged.then_some(damage)))
+        let damage = (replay.contents).close_holes(self.last().sequence.saturating_add(1));
+        Ok((replay.contents, damage))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_types::wire;
+use reprise_types::{WorldId, wire};
 
 use super::contents::Contents;
 use super::format::{EVERYTHING, Frame, Item, Link, Place};
@@ -13,6 +13,8 @@ use super::scan::Scanned;
 
 #[derive(Default)]
 pub(super) struct Replay {
+    /// It takes the worlds whose ids leave the first of these when divided by the second.
+    share: (u64, u64),
     pub(super) contents: Contents,
     last: Option<Link>,
     /// The first frame of the earliest gap that has not been recapped.
@@ -20,6 +22,13 @@ pub(super) struct Replay {
 }
 
 impl Replay {
+    pub(super) fn of_share(share: u64, shares: u64) -> Self {
+        Self {
+            share: (share, shares),
+            ..Self::default()
+        }
+    }
+
     /// `None` if the segment passes its checksums and makes no sense.
     pub(super) fn segment(&mut self, segment: &Scanned) -> Option<()> {
         for frame in &segment.frames {
@@ -57,7 +66,8 @@ impl Replay {
             if let Item::Life(_) = item {
                 (left_out.iter()).for_each(|&world| self.contents.forget(world));
             }
-            self.contents.apply(item, place);
+            let is_ours = |world: WorldId| world.0 % self.share.1 == self.share.0;
+            self.contents.apply_if(is_ours, item, place);
         }
         let is_forgotten = |&world: &_| self.gap.is_some() && self.contents.is_deleted(world);
         left_out.iter().all(is_forgotten).then_some(())

@@ -122,6 +122,13 @@ impl World {
         }
     }
 
+    /// Whether a recap only repeats what the records before it have said, as nearly all do.
+    pub(super) fn is_known_to_be_at(&self, Progress { last, uncommitted }: Progress) -> bool {
+        self.latest == Some(last)
+            && last.index == self.last
+            && uncommitted == self.last.0 - self.commit.0
+    }
+
     pub(super) fn advance(&mut self, Progress { last, uncommitted }: Progress) {
         self.last = last.index;
         self.commit = LogIndex(last.index.0.saturating_sub(uncommitted));
@@ -236,6 +243,12 @@ impl LiveBytes {
 
     pub(super) fn of(&self, segment: u64) -> u64 {
         self.0.get(&segment).copied().unwrap_or(0)
+    }
+
+    pub(super) fn absorb(&mut self, other: Self) {
+        for (segment, bytes) in other.0 {
+            *self.0.entry(segment).or_default() += bytes;
+        }
     }
 
     fn add(&mut self, held: &Held) {

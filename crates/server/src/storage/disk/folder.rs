@@ -197,6 +197,10 @@ impl Folder for DataFolder {
         Ok(names.filter(may_exist).cloned().collect())
     }
 
+    fn threads(&self) -> usize {
+        crate::start::threads(crate::limits::JOB_THREADS)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         // The lock keeps a listing from missing the file under both names.
         let index = self.index_for(to).or_else(|| self.index_for(from));
