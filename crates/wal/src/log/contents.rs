@@ -33,7 +33,7 @@ impl Contents {
         self.apply_if(|_| true, item, place);
     }
 
-    /// The same, unless it concerns only one world, which is not wanted.
+    /// Applies an item, unless it concerns only one world, which is not wanted.
     pub(super) fn apply_if(
         &mut self,
         is_wanted: impl Fn(WorldId) -> bool,

@@ -13,18 +13,25 @@ use super::scan::Scanned;
 
 #[derive(Default)]
 pub(super) struct Replay {
-    /// It takes the worlds whose ids leave the first of these when divided by the second.
-    share: (u64, u64),
+    /// The worlds that it takes, if not all.
+    share: Option<Share>,
     pub(super) contents: Contents,
     last: Option<Link>,
     /// The first frame of the earliest gap that has not been recapped.
     gap: Option<u64>,
 }
 
+/// The worlds whose ids leave `number` when divided by `of`.
+#[derive(Clone, Copy)]
+struct Share {
+    number: u64,
+    of: u64,
+}
+
 impl Replay {
-    pub(super) fn of_share(share: u64, shares: u64) -> Self {
+    pub(super) fn of_share(number: u64, of: u64) -> Self {
         Self {
-            share: (share, shares),
+            share: Some(Share { number, of }),
             ..Self::default()
         }
     }
@@ -66,7 +73,7 @@ impl Replay {
             if let Item::Life(_) = item {
                 (left_out.iter()).for_each(|&world| self.contents.forget(world));
             }
-            let is_ours = |world: WorldId| world.0 % self.share.1 == self.share.0;
+            let is_ours = |world: WorldId| self.share.is_none_or(|it| world.0 % it.of == it.number);
             self.contents.apply_if(is_ours, item, place);
         }
         let is_forgotten = |&world: &_| self.gap.is_some() && self.contents.is_deleted(world);
