@@ -12,7 +12,7 @@ Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
   package [K]   Leave what a user installs in target/packages, or only the kinds named:
-                archive, deb, npm, crates, nuget, unity
+                archive, deb, npm, crates, nuget, unity, cmake
   check [BASE]  In about a minute, check what has changed since main, or since BASE
   test          In about fifteen minutes on 32 cores, run every lint and test (arguments go to nextest)
   soak [WORD]   Run the tests on real nodes that are new or changed since main, or those named,
@@ -108,10 +108,11 @@ prepare_npm() {
     [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 
-# What the TypeScript and C# clients, and the pages, are checked and tested with.
+# What the TypeScript, C# and C++ clients, and the pages, are checked and tested with.
 prepare_clients() {
     prepare_npm
     have mcs monodis cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
+    have g++ make cmake clang-format-19 || install_packages g++ make cmake clang-format-19
     have chromium || install_packages chromium fonts-dejavu-core
 }
 
@@ -323,6 +324,7 @@ check_rust() {
 check_other_sources() {
     npm run --silent check
     find . \( -name target -o -name node_modules -o -name '.?*' \) -prune -o -name '*.sh' -print0 | xargs -0 shellcheck x .ci/run bench/pgo/{guide,train}
+    find sdk/c tests/conformance/cpp -regex '.*\.[ch]\(pp\)?' -print0 | xargs -0 clang-format-19 --dry-run --Werror
     "$tools/ruff/bin/ruff" check --quiet --no-cache
     tests/known-bugs/run --check
 }
@@ -515,6 +517,7 @@ profile() {
 package() {
     prepare_packaging "$@"
     build
+    [[ ${*:-cmake} != *cmake* ]] || cargo build --locked --release --package reprise-c
     rm -rf "$target/packages"
     packaging/package.sh "$target/release/reprise" "$target/packages" "$@"
     du -h "$target/packages"/*

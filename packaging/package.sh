@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Makes what a user installs, around a binary that is already built. It publishes nothing.
 #
-#   package.sh BINARY OUT [KIND...]    KIND is archive, deb, npm, crates, nuget or unity. The default is all.
+#   package.sh BINARY OUT [KIND...]    KIND is archive, deb, npm, crates, nuget, unity or cmake. The default is all.
 #
-# Cargo builds each crate from its package, unless REPRISE_VERIFY_CRATES is `no`.
+# The client for C must have been built too, in the same profile. Cargo builds each crate from its package, unless REPRISE_VERIFY_CRATES is `no`.
 set -euo pipefail
 shopt -s inherit_errexit
 umask 022
@@ -11,7 +11,7 @@ umask 022
 binary=$(realpath "$1")
 out=$(realpath -m "$2")
 kinds=("${@:3}")
-[ ${#kinds[@]} != 0 ] || kinds=(archive deb npm crates nuget unity)
+[ ${#kinds[@]} != 0 ] || kinds=(archive deb npm crates nuget unity cmake)
 cd "$(dirname "$0")/.."
 
 version=$(sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
@@ -31,13 +31,13 @@ needed_crates() {
     cargo tree --quiet --locked --edges normal --prefix none "${@/#/--package=}" | cut -d' ' -f1,2 | sort -u
 }
 
-# Most licences ask that a binary carry their text.
+# Usage: notices CRATE [MORE_TEXT]. Most licences ask that a binary carry their text.
 notices() {
     local crate licence folder
     echo "Reprise includes the following software."
-    cat sdk/typescript-module/NOTICE
+    cat "${2:-/dev/null}"
     cargo metadata --quiet --locked --format-version 1 --filter-platform "$(rustc --print host-tuple)" |
-        jq --raw-output --rawfile needed <(needed_crates reprise-cli) '
+        jq --raw-output --rawfile needed <(needed_crates "$1") '
             .packages[] | select(.source) | "\(.name) v\(.version)" as $crate
             | select($crate | IN($needed | split("\n")[]))
             | [$crate, .license // "see its text", (.manifest_path | rtrimstr("Cargo.toml"))] | @tsv' |
@@ -52,7 +52,7 @@ notices() {
 install_command() {
     if [ ! -e "$work/reprise" ]; then
         strip -o "$work/reprise" "$binary"
-        notices >"$work/NOTICE"
+        notices reprise-cli sdk/typescript-module/NOTICE >"$work/NOTICE"
     fi
     install -D -t "$1" "$work/reprise"
     install -D -m 644 -t "$2" LICENSE "$work/NOTICE"
@@ -147,9 +147,21 @@ package_unity() {
     tarball "com.reprise.client-$version.tgz" "$root"
 }
 
+package_cmake() {
+    local root
+    root=$work/libreprise-$version-linux-$(uname -m)
+    mkdir -p "$root/lib/cmake/Reprise"
+    strip -o "$root/lib/libreprise_c.so" "$(dirname "$binary")/deps/libreprise_c.so"
+    cp -r --no-preserve=mode sdk/c/{include,example,README.md} LICENSE "$root"
+    cp --no-preserve=mode sdk/c/cmake/* "$root/lib/cmake/Reprise"
+    sed -i "s/@VERSION@/$version/" "$root"/lib/cmake/Reprise/*
+    notices reprise-c >"$root/NOTICE"
+    tarball "$(basename "$root").tar.gz" "$root"
+}
+
 for kind in "${kinds[@]}"; do
     declare -F "package_$kind" >/dev/null && continue
-    echo "there is no package \`$kind\`; choose from archive, deb, npm, crates, nuget and unity" >&2
+    echo "there is no package \`$kind\`; choose from archive, deb, npm, crates, nuget, unity and cmake" >&2
     exit 2
 done
 mkdir -p "$out"

@@ -4,6 +4,7 @@
 //! spells it, and a template for that language lays the model out. The TypeScript and C# clients are
 //! written out beside their bindings, so a game needs no package and the two always match.
 
+mod cpp;
 mod csharp;
 mod model;
 mod names;
@@ -30,6 +31,11 @@ pub enum Language<'a> {
     TypeScript,
     /// For Unity, Godot and .NET.
     CSharp {
+        /// Where the bindings are declared.
+        namespace: &'a str,
+    },
+    /// A header for a game that is linked with the client for C and C++.
+    Cpp {
         /// Where the bindings are declared.
         namespace: &'a str,
     },
@@ -66,6 +72,7 @@ pub fn generate(
     let dialect: &dyn Dialect = match language {
         Language::TypeScript => &typescript::TypeScript,
         Language::CSharp { namespace } => &csharp::CSharp { namespace },
+        Language::Cpp { namespace } => &cpp::Cpp { namespace },
         Language::Rust => &rust::Rust,
     };
     let Vocabulary { types, errors } = wire::decode(vocabulary).unwrap_or_default();

@@ -28,6 +28,11 @@ struct Shape {
     members: Vec<Member>,
     /// The same, as a constructor takes them.
     parameters: Vec<Member>,
+    is_enum: bool,
+    /// As for a member.
+    description: String,
+    /// It is greater than that of any type inside it, which C++ must declare first.
+    depth: usize,
     /// Whether none of the members holds anything.
     is_plain: bool,
     /// What a variant's class calls its payload, which in C# no variant may be called.
@@ -221,6 +226,9 @@ impl Speller<'_> {
             payload,
             unrecognized,
             name: name.to_owned(),
+            is_enum: role == Role::Variant,
+            description: unlabelled(&ty.to_string()),
+            depth: depth(ty),
             is_plain: members.iter().all(|member| member.is_unit),
             members,
             parameters: self.members(parts, Role::Parameter, ""),
@@ -346,6 +354,16 @@ impl Speller<'_> {
             packing: self.dialect.packing(&field.ty, &self.names),
             is_comparable: is_comparable(&field.ty),
         }
+    }
+}
+
+fn depth(ty: &Type) -> usize {
+    match ty {
+        Type::Option(inner) | Type::List(inner) => depth(inner),
+        Type::Struct(parts) | Type::Enum(parts) => {
+            1 + parts.iter().map(|it| depth(&it.ty)).max().unwrap_or(0)
+        }
+        _ => 0,
     }
 }
 

@@ -19,6 +19,7 @@ pub(crate) const USUAL_NAMESPACE: &str = "Bindings";
 #[command(after_help = "Examples:
   reprise generate . --language typescript --out web/bindings
   reprise generate . --language csharp --out ../unity/Assets/Bindings --namespace MyGame
+  reprise generate . --language cpp --out ../game/src
   reprise generate . --language rust --out ../bot/src")]
 pub(crate) struct Generate {
     /// The module's folder, or a built `.wasm` file
@@ -32,7 +33,7 @@ pub(crate) struct Generate {
     /// Include private tables and the owner's reducers, for a tool that has the admin token
     #[arg(long)]
     owner: bool,
-    /// For C#, where the bindings are declared
+    /// For C# and C++, where the bindings are declared
     #[arg(long, default_value = USUAL_NAMESPACE)]
     namespace: String,
     /// Use the client that the game has installed from npm, NuGet or Unity, and write no copy of it
@@ -48,16 +49,20 @@ pub(crate) enum LanguageName {
     /// For Unity, Godot and .NET: it needs no package
     #[value(alias = "cs", alias = "c#")]
     Csharp,
+    /// A header for a game that is linked with the client for C and C++
+    #[value(alias = "c++")]
+    Cpp,
     /// A module for a crate that depends on `reprise-client`
     Rust,
 }
 
 impl LanguageName {
-    /// Only C# has a use for the namespace.
+    /// Only C# and C++ have a use for the namespace.
     pub(crate) fn in_namespace(self, namespace: &str) -> Language<'_> {
         match self {
             Self::Typescript => Language::TypeScript,
             Self::Csharp => Language::CSharp { namespace },
+            Self::Cpp => Language::Cpp { namespace },
             Self::Rust => Language::Rust,
         }
     }
@@ -65,6 +70,22 @@ impl LanguageName {
 
 impl Generate {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        let mark = if matches!(self.language, LanguageName::Cpp) {
+            "::"
+        } else {
+            "."
+        };
+        let is_name = |it: &str| {
+            it.starts_with(|it: char| !it.is_numeric())
+                && it
+                    .chars()
+                    .all(|it| it.is_alphanumeric() || "_@".contains(it))
+        };
+        ensure!(
+            self.namespace.split(mark).all(is_name),
+            "`{}` is no namespace; give names with `{mark}` between them",
+            self.namespace
+        );
         let language = self.language.in_namespace(&self.namespace);
         let audience = match self.owner {
             true => Audience::Owner,

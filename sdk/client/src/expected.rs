@@ -47,6 +47,17 @@ impl Expected {
         })
     }
 
+    /// Fails if the answer to a query would mislead the game, which takes its rows for those of `shape` if it has one.
+    pub fn check_answer(
+        &self,
+        sql: &str,
+        shape: Option<&Shape>,
+        schema: &Schema,
+    ) -> Result<(), Error> {
+        shape.map_or(Ok(()), |it| it.check_conversion(schema, |_| true))?;
+        self.check_query(sql, schema)
+    }
+
     /// Fails if a query names a table, and a column of it that has been converted since the bindings were written.
     pub(crate) fn check_query(&self, sql: &str, schema: &Schema) -> Result<(), Error> {
         // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.

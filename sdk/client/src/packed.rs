@@ -46,6 +46,11 @@ impl PackedValue {
         Self { bytes, ty }
     }
 
+    /// The type that it is packed as, if that is known.
+    pub fn ty(&self) -> Option<&Type> {
+        self.ty.as_deref()
+    }
+
     /// The value. It is an error if `T` is not laid out as the reducer's result is.
     pub fn unpack<T: Data>(&self) -> Result<T, Malformed> {
         self.ty.iter().try_for_each(|ty| check_value::<T>(ty))?;

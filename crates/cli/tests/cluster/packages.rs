@@ -161,6 +161,35 @@ fn a_game_plays_with_the_unity_package_in_which_every_file_has_an_id_of_its_own(
     );
 }
 
+#[test]
+fn the_examples_in_c_and_cpp_are_built_with_the_cmake_package_and_play_over_tls() {
+    let (home, stage) = (Home::with("cmake"), Stage::secure("bank"));
+    stage.run("open", json!({"first": 0, "count": 5, "balance": 100}));
+    fs::write(
+        home.path("bank.wasm"),
+        reprise_builder::bundled_module("bank").unwrap(),
+    )
+    .unwrap();
+
+    let (url, authority) = (&stage.urls[0], stage.authority.as_ref().unwrap().display());
+    let printed = home.sh(&format!(
+        r#"mkdir unpacked; tar -xf packages/libreprise-*.tar.gz --strip-components 1 -C unpacked
+        grep -q '^==== rustls v' unpacked/NOTICE
+        cd unpacked/example
+        "$REPRISE" generate ../../bank.wasm --language cpp --out .
+        cmake -S . -B build -DCMAKE_PREFIX_PATH="$PWD/.." && cmake --build build
+        unset LD_LIBRARY_PATH
+        if build/pay {url} 2>&1; then exit 1; fi
+        export SSL_CERT_FILE={authority}
+        build/pay {url}
+        build/audit {url}"#
+    ));
+
+    for words in ["cannot trust", "balance 130", r#"{"id":0,"balance":70}"#] {
+        assert_says(&printed, words);
+    }
+}
+
 /// Builds the bank with this end to its manifest, and has a world run it.
 fn play_bank_built_with(home: &Home, dependencies: &str) {
     let (stage, [url, ..]) = open_bank();

@@ -15,7 +15,7 @@ use std::time::Duration;
 use reprise_tls::{Address, Trust};
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Data, Error, ErrorCode, Position, Schema, Signature, json};
+use reprise_types::{Data, Error, ErrorCode, Moment, Position, Schema, Signature, json};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::own_types::{check_call, find_reducer};
@@ -39,25 +39,43 @@ pub struct Client {
 impl Client {
     /// Connects to a world, on the current Tokio runtime.
     pub async fn connect(mut config: Config, world: &str) -> Result<Self, Error> {
+        let view = std::mem::take(&mut config.view);
+        let (client, first_welcome) = Self::start(config, world)?;
+        let loaded = (!view.is_empty()).then(|| client.set_view(view));
+        first_welcome.await?;
+        if let Some(loaded) = loaded {
+            loaded.await?;
+        }
+        Ok(client)
+    }
+
+    /// Begins to connect, and leaves [`Config::view`] alone. The future ends at the first welcome, or when none is to be had.
+    pub fn start(
+        config: Config,
+        world: &str,
+    ) -> Result<(Self, impl Future<Output = Result<(), Error>> + use<>), Error> {
         config.nodes.iter().try_for_each(|url| socket::check(url))?;
+        // It becomes part of a URL, in which any of these would mean something else.
+        if world.is_empty()
+            || world.contains(|it: char| !it.is_ascii_graphic() || "/?#%".contains(it))
+        {
+            return Err(
+                ErrorCode::Malformed.because(format!("`{world:.64}` is not a world's name"))
+            );
+        }
         let is_secure = |url: &String| Address::parse(url).is_some_and(|it| it.tls_name.is_some());
         let authority = config.authority.as_deref();
         let trust = Trust::new(authority.filter(|_| config.nodes.iter().any(is_secure)));
         let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
-        let view = std::mem::take(&mut config.view);
         let (commands, inbox) = mpsc::unbounded_channel();
         let (connected, first_welcome) = oneshot::channel();
         let task = Task::new(config, trust, world, connected);
         let clock = task.clock.clone();
         tokio::spawn(task.run(inbox));
 
-        let client = Self { commands, clock };
-        let loaded = (!view.is_empty()).then(|| client.set_view(view));
-        first_welcome.await.map_err(stopped)??;
-        if let Some(loaded) = loaded {
-            loaded.await?;
-        }
-        Ok(client)
+        Ok((Self { commands, clock }, async {
+            first_welcome.await.map_err(stopped)?
+        }))
     }
 
     /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.
@@ -198,6 +216,21 @@ impl Client {
     /// Calls back for everything that happens to the client, before any future hears of it.
     pub fn on_event(&self, callback: impl FnMut(&Event, &Cache) + Send + 'static) {
         self.send(|task| task.listen(callback));
+    }
+
+    /// For a client in another language: the same, with the whole core as each event left it.
+    pub fn observe(&self, callback: impl FnMut(&Event, &Core) + Send + 'static) {
+        self.send(|task| task.observe(callback));
+    }
+
+    /// For a client in another language: makes requests of the core, whose ends only a callback hears.
+    pub fn drive(&self, act: impl FnOnce(&mut Core, Moment) + Send + 'static) {
+        self.send(|task| act(&mut task.core, task.clock.moment()));
+    }
+
+    /// Ends if the client's task does, which takes a panic or the end of its runtime.
+    pub async fn stopped(&self) {
+        self.commands.closed().await;
     }
 
     /// Says goodbye, so that the player leaves the world at once, and waits for that to be sent.

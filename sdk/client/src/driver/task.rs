@@ -20,7 +20,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUEUED_NEWS: usize = 64;
 
 pub(super) type Command = Box<dyn FnOnce(&mut Task) + Send>;
-type Listener = Box<dyn FnMut(&Event, &Cache) + Send>;
+type Listener = Box<dyn FnMut(&Event, &Core) + Send>;
 type Waiter<T> = oneshot::Sender<Result<T, Error>>;
 
 pub(super) struct Task {
@@ -120,7 +120,11 @@ impl Task {
         self.queries.insert(request, waiter);
     }
 
-    pub(super) fn listen(&mut self, listener: impl FnMut(&Event, &Cache) + Send + 'static) {
+    pub(super) fn listen(&mut self, mut listener: impl FnMut(&Event, &Cache) + Send + 'static) {
+        self.observe(move |event, core| listener(event, core.cache()));
+    }
+
+    pub(super) fn observe(&mut self, listener: impl FnMut(&Event, &Core) + Send + 'static) {
         self.listeners.push(Box::new(listener));
     }
 
@@ -196,7 +200,7 @@ impl Task {
     fn announce(&mut self, event: Event) {
         self.clock.set(*self.core.clock());
         for listener in &mut self.listeners {
-            call_back(|| listener(&event, self.core.cache()));
+            call_back(|| listener(&event, &self.core));
         }
         match event {
             Event::Connected { .. } => answer(self.connected.take(), Ok(())),

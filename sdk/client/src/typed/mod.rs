@@ -19,12 +19,12 @@ pub use reprise_macros::Data;
 use reprise_types::Error;
 
 use crate::driver::call_back;
-use crate::{Cache, Client, Config, Event, Expected, RowChange};
+use crate::{Cache, Client, Config, Event, Expected, Layout, RowChange};
 pub use call::{Argument, Call, CallError, Caller};
 pub use lock::TablesGuard;
 use lock::TablesLock;
 pub use query::{Column, Condition, Literal, Query};
-use table::{Follower, Layout};
+use table::{Follower, unpack};
 pub use table::{Row, Table, Update, key};
 
 /// How many times as many rows a join is asked for again, when repeated rows have used up its limit.
@@ -109,16 +109,15 @@ impl<Tables: Bindings> World<Tables> {
                     query.limit = Some(asked * LIMIT_GROWTH);
                 }
                 _ => {
-                    let layout = Layout::of::<R>(&found.columns)?;
+                    let layout = Layout::new(&R::SHAPE, &found.columns)?;
                     let sql = query.to_string();
                     self.client
                         .read(move |core| {
-                            R::SHAPE.check_conversion(core.schema(), |_| true)?;
-                            Tables::EXPECTED.check_query(&sql, core.schema())
+                            Tables::EXPECTED.check_answer(&sql, Some(&R::SHAPE), core.schema())
                         })
                         .await??;
                     rows.truncate(usize::try_from(wanted).unwrap_or(usize::MAX));
-                    return rows.into_iter().map(|row| layout.unpack(row)).collect();
+                    return rows.into_iter().map(|row| unpack(&layout, row)).collect();
                 }
             }
         }

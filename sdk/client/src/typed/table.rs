@@ -4,11 +4,9 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use reprise_types::evolution::{OVERFLOW, project};
-use reprise_types::{Data, Error, ErrorCode, Field, KeyPart, Reader, Schema, TableId, Type, row};
+use reprise_types::{Data, Error, ErrorCode, KeyPart, Schema, TableId};
 
-use crate::expected::growable;
-use crate::{Cache, PackedRow, RowChange, Shape};
+use crate::{Cache, Layout, PackedRow, RowChange, Shape};
 
 /// A row of a table, or an event.
 pub trait Row: Data + Clone + Send + Sync + 'static {
@@ -88,45 +86,11 @@ impl<R: Row> Table<R> {
     }
 }
 
-/// Where each of a row type's columns is in a row as the node sends it.
-pub(super) struct Layout {
-    columns: Vec<Field>,
-    /// Each has the type that the bindings know, if the column's has grown since.
-    places: Vec<(usize, Option<Type>)>,
-}
-
-impl Layout {
-    pub(super) fn of<R: Row>(columns: &[Field]) -> Result<Self, Error> {
-        let (places, columns) = (R::SHAPE.places_in(columns)?, columns.to_vec());
-        let known = places.into_iter().zip(R::SHAPE.columns);
-        let places = known
-            .map(|(place, (_, ty))| (place, growable(ty).filter(|it| *it != columns[place].ty)))
-            .collect();
-        Ok(Self { columns, places })
-    }
-
-    pub(super) fn unpack<R: Row>(&self, packed: &[u8]) -> Result<R, Error> {
-        let unpacked = row::check(&self.columns, packed).and_then(|()| {
-            let values: Vec<_> = row::columns(&self.columns, packed).collect();
-            let mut known = Vec::with_capacity(packed.len());
-            for &(place, ref older) in &self.places {
-                match older {
-                    None => known.extend_from_slice(values[place]),
-                    Some(ty) => project(
-                        ty,
-                        &self.columns[place].ty,
-                        &mut Reader::new(values[place]),
-                        &mut known,
-                    )?,
-                }
-            }
-            R::from_packed(&known)
-        });
-        unpacked.map_err(|problem| match problem {
-            OVERFLOW => ErrorCode::OutdatedClient.because(problem.0),
-            _ => ErrorCode::Malformed.because(problem.to_string()),
-        })
-    }
+/// Reads a row as the node sends it.
+pub(super) fn unpack<R: Row>(layout: &Layout, packed: &[u8]) -> Result<R, Error> {
+    let mut known = Vec::with_capacity(packed.len());
+    layout.project(packed, &mut known)?;
+    R::from_packed(&known).map_err(|problem| ErrorCode::Malformed.because(problem.to_string()))
 }
 
 /// What is kept from one update to the next.
@@ -198,7 +162,7 @@ impl Update<'_> {
                 .table_by_id(*id)
                 .into_iter()
                 .flat_map(|it| it.packed());
-            packed.filter_map(|row| layout.unpack::<R>(row).ok())
+            packed.filter_map(|row| unpack::<R>(layout, row).ok())
         });
         let rows: Vec<_> = rows.collect();
 
@@ -218,16 +182,16 @@ impl Update<'_> {
             return Vec::new();
         };
         let own = cache.changes().enumerate().filter(|(_, it)| it.0 == *id);
-        let unpack =
-            |change: RowChange<PackedRow<'_>>| change.try_map(|row| layout.unpack(&row)).ok();
-        (own.filter_map(|(place, (_, change))| Some((place, unpack(change)?)))).collect()
+        let read =
+            |change: RowChange<PackedRow<'_>>| change.try_map(|row| unpack(layout, &row)).ok();
+        (own.filter_map(|(place, (_, change))| Some((place, read(change)?)))).collect()
     }
 
     fn layout<R: Row>(&mut self) -> Option<&(TableId, Layout)> {
         let schema = self.cache.schema();
         let find = || {
             let id = schema.table_id(R::SHAPE.table)?;
-            Some((id, Layout::of::<R>(&schema.table(id).columns).ok()?))
+            Some((id, Layout::new(&R::SHAPE, &schema.table(id).columns).ok()?))
         };
         (self.layouts.entry(R::SHAPE.table).or_insert_with(find)).as_ref()
     }

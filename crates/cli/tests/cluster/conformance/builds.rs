@@ -31,7 +31,51 @@ pub(super) fn csharp_player() -> Command {
     command
 }
 
-fn generate(language: &str) -> PathBuf {
+/// The folder of the library for C and C++, which Cargo builds beside this program.
+fn c_library_folder() -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name("")
+}
+
+/// Builds a program under AddressSanitizer, which also watches the library's heap, and reports leaks at the exit.
+pub(super) fn build_sanitized(compiler: &str, standard: &str, source: &str, folder: &Path) {
+    let library = c_library_folder();
+    run(Command::new(compiler)
+        .current_dir(folder)
+        .args([
+            standard,
+            "-fsanitize=address,undefined",
+            "-fno-sanitize-recover=all",
+            "-pthread",
+        ])
+        .args([
+            "-Wall",
+            "-Wextra",
+            "-Wpedantic",
+            "-Wconversion",
+            "-Werror",
+            "-I.",
+        ])
+        .arg(format!("-I{}", repository("sdk/c/include").display()))
+        .arg(repository(source))
+        .arg(library.join("libreprise_c.so"))
+        .arg(format!("-Wl,-rpath,{}", library.display()))
+        .args(["-o", "program"]));
+}
+
+pub(super) fn cpp_player() -> Command {
+    let folder = built_once("cpp-player", |folder| {
+        generate_into(folder, "cpp");
+        build_sanitized(
+            "g++",
+            "-std=c++17",
+            "tests/conformance/cpp/player.cpp",
+            folder,
+        );
+    });
+    Command::new(folder.join("program"))
+}
+
+pub(super) fn generate(language: &str) -> PathBuf {
     // Tests that run side by side can have the same process id.
     let name = format!("bindings/{:016x}", rand::random::<u64>());
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
@@ -80,7 +124,7 @@ fn every_client_lists_every_error_code_in_order() {
     }
 }
 
-/// All three players are compiled against these bindings.
+/// All the players are compiled against these bindings.
 #[test]
 fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reducers() {
     let read = |language, file| fs::read_to_string(generate(language).join(file)).unwrap();
@@ -91,6 +135,7 @@ fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reduce
             ["readonly dig:", "readonly fish:"],
         ),
         (read("csharp", "World.cs"), ["> Dig(", "> Fish("]),
+        (read("cpp", "world.hpp"), ["> dig(", "> fish("]),
     ];
     for (text, reducers) in languages {
         for (reducer, result) in reducers.into_iter().zip(["DigResult", "FishResult"]) {

@@ -98,7 +98,12 @@ fn every_call_runs_once_when_the_primary_freezes_with_its_sockets_open() {
 #[test]
 fn nodes_that_are_all_slow_are_not_each_tried_and_given_up_on() {
     let stage = Stage::of_size(1, "gamut", &["gamut"], &[]);
-    for start in [Player::in_rust, Player::in_typescript, Player::in_csharp] {
+    for start in [
+        Player::in_rust,
+        Player::in_typescript,
+        Player::in_csharp,
+        Player::in_cpp,
+    ] {
         // A busy machine may make even the longer wait too short.
         wait_until("a player to get in with few attempts", || {
             let attempts = Arc::new(AtomicUsize::new(0));

@@ -3,6 +3,7 @@
 //! `tests/conformance/README.md` has the lines that pass between a story and a player.
 
 mod builds;
+mod c_only;
 mod clock;
 mod compression;
 mod failover;

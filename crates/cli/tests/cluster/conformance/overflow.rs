@@ -79,7 +79,7 @@ fn a_result_that_does_not_fit_closes_the_client() {
 #[test]
 fn a_float_that_has_outgrown_its_type_is_not_read_as_infinity() {
     // A number in TypeScript holds it as it is.
-    for player in [Player::in_rust(), Player::in_csharp()] {
+    for player in [Player::in_rust(), Player::in_csharp(), Player::in_cpp()] {
         ScriptedNode::tell_to(player, &[], |node, player| {
             let answer = store_returns(node, player, ("float", Type::F64), &1e300_f64.to_packed());
 

@@ -10,10 +10,12 @@ use std::{env, thread};
 use tempfile::TempDir;
 
 use super::{builds, rust_player};
-use crate::rig::{PATIENCE, Stage, wait_until};
+use crate::rig::{PATIENCE, Stage, find, wait_until};
 
 /// The codes of refusals that a busy machine can cause at any moment.
 const PASSING: [&str; 3] = ["throttled", "overloaded", "unavailable"];
+
+const CPP: &str = "C++";
 
 pub(super) struct Player {
     name: &'static str,
@@ -30,11 +32,16 @@ pub(super) struct Player {
 impl Player {
     /// One for each client, not yet connected.
     pub(super) fn all() -> Vec<Self> {
-        let mut players = vec![Self::in_rust(), Self::in_typescript(), Self::in_csharp()];
+        let mut players = vec![
+            Self::in_rust(),
+            Self::in_typescript(),
+            Self::in_csharp(),
+            Self::in_cpp(),
+        ];
         if let Some(line) = env::var_os("CONFORMANCE_PLAYER") {
             let mut command = Command::new("sh");
             command.arg("-c").arg(line);
-            players.push(Self::spawn("the fourth client", command));
+            players.push(Self::spawn("another client", command));
         }
         players
     }
@@ -57,6 +64,10 @@ impl Player {
 
     pub(super) fn in_csharp() -> Self {
         Self::spawn("C#", builds::csharp_player())
+    }
+
+    pub(super) fn in_cpp() -> Self {
+        Self::spawn(CPP, builds::cpp_player())
     }
 
     pub(super) fn in_rust() -> Self {
@@ -203,6 +214,12 @@ impl Drop for Player {
             eprintln!("--- {}, in the end, reported {latest:?}", self.name);
         }
         if let Some((process, _)) = &mut self.process {
+            // Its sanitizer looks for leaks as it exits, which it does once its input ends.
+            if self.name == CPP && !thread::panicking() {
+                self.commands = Box::new(io::sink());
+                let ended = find("the player to exit", || process.try_wait().unwrap());
+                assert!(ended.success(), "{CPP} ended with {ended}");
+            }
             _ = process.kill();
             _ = process.wait();
         }
