@@ -80,7 +80,8 @@ typedef struct reprise_change {
     reprise_bytes after;  /* For all but a delete. */
 } reprise_change;
 
-/* All the rows of a query. A live one that has left the view has no type. */
+/* All the rows of a query. A live one that has left the view has no type. In a column's name, all but letters and
+ * digits become underscores. */
 typedef struct reprise_rows {
     const char *sql;
     const char *type;

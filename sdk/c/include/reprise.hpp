@@ -89,7 +89,7 @@ struct Rows {
     }
 
   private:
-    /// `{id: u32, at: {x: f32}}` becomes `{u32, {f32}}`. A total's name, such as `COUNT(*)`, may have any letters.
+    /// `{id: u32, at: {x: f32}}` becomes `{u32, {f32}}`.
     static std::string without_names(const std::string &type) {
         std::string plain;
         for (std::size_t place = 0; place < type.size(); place++) {

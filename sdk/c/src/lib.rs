@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 use reprise_client::ViewChange;
 use reprise_types::evolution::parse_type;
 use reprise_types::type_names::read_refusal;
-use reprise_types::{Error, ErrorCode, json};
+use reprise_types::{Error, ErrorCode, Reader, json};
 
 use crate::abi::{Bytes, List, Text};
 pub use crate::handle::Handle;
@@ -247,7 +247,10 @@ pub unsafe extern "C" fn reprise_to_json(
     unsafe {
         let text = guarded(|| {
             let ty = parse_type(&input::plain_type(&input::text(ty, "type").ok()?))?;
-            json::write_packed(&ty, input::items(&packed, "packed").ok()?, MAX_JSON_BYTES).ok()
+            let packed = input::items(&packed, "packed").ok()?;
+            let mut reader = Reader::new(packed);
+            ty.take(&mut reader).and_then(|_| reader.finish()).ok()?;
+            json::write_packed(&ty, packed, MAX_JSON_BYTES).ok()
         });
         give(text, out, room)
     }

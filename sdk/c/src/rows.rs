@@ -57,6 +57,16 @@ fn columns_of(shape: &Shape) -> Vec<Field> {
     shape.columns.iter().map(column).collect()
 }
 
+/// A query may give a column any name, but the text of a type has only words.
+fn type_of_result(mut columns: Vec<Field>) -> String {
+    for column in &mut columns {
+        column.name = column
+            .name
+            .replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+    }
+    Type::Struct(columns).to_string()
+}
+
 /// A table that an update has changed, with its name and type as that update's event has them.
 struct Seen<'a> {
     table: &'a Table,
@@ -194,7 +204,7 @@ impl Updates {
                 continue;
             }
             self.results.insert(sql.to_owned(), sampled_at);
-            let ty = Type::Struct(result.columns().to_vec()).to_string();
+            let ty = type_of_result(result.columns().to_vec());
             let shown = update.add_result(sql, Some(&ty), result.packed());
             (shown.is_sampled, shown.sampled_at) =
                 (sampled_at.is_some(), sampled_at.unwrap_or_default().0);
@@ -212,7 +222,7 @@ pub(crate) fn describe_answer(
     expected.check_answer(sql, shape, core.schema())?;
     let mut settled = OwnedEvent::new(EventKind::Settled);
     settled.event.position = found.position.0;
-    let ty = Type::Struct(shape.map_or_else(|| found.columns.clone(), columns_of)).to_string();
+    let ty = type_of_result(shape.map_or_else(|| found.columns.clone(), columns_of));
     let Some(shape) = shape else {
         settled.add_result(sql, Some(&ty), found.rows.iter());
         return Ok(settled);

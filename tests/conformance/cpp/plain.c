@@ -116,7 +116,8 @@ static void make_bad_requests(reprise_client *client) {
 
 /* The first requests do not wait for the connection. */
 static void play(reprise_client *client) {
-    const char *const view[] = {"SELECT * FROM account WHERE id = 1", "SELECT SUM(balance) AS gold FROM account"};
+    const char *const view[] = {"SELECT * FROM account WHERE id = 1",
+                                "SELECT SUM(balance) AS \"all: gold\" FROM account"};
     reprise_call_json(client, "open", "{\"first\": 0, \"count\": 2, \"balance\": 100}", 0);
     REQUIRE(next(client, REPRISE_CONNECTED)->token[0] != 0);
     REQUIRE(next(client, REPRISE_SETTLED)->outcome == REPRISE_OK);
@@ -124,7 +125,7 @@ static void play(reprise_client *client) {
     reprise_set_view(client, view, 2);
     const reprise_event *event = next(client, REPRISE_UPDATED);
     REQUIRE(event->change_count == 1 && event->changes->kind == REPRISE_INSERT && event->result_count == 1);
-    REQUIRE(is_json(event->results->type, event->results->rows[0], "{\"gold\":200}"));
+    REQUIRE(is_json(event->results->type, event->results->rows[0], "{\"all__gold\":200}"));
     REQUIRE(next(client, REPRISE_SETTLED)->outcome == REPRISE_OK);
 
     reprise_call_json(client, "transfer", "{\"from\": 0, \"to\": 1, \"amount\": 30}", 0);

@@ -157,7 +157,7 @@ fn a_call_that_waits_out_an_outage_is_packed_again_for_a_reducer_that_has_grown(
 #[test]
 fn a_publish_asks_first_only_if_it_may_close_clients() {
     let stage = Stage::with("gamut");
-    let _players = Player::all_at(&stage, 0, "zone:1");
+    let players = Player::all_at(&stage, 0, "zone:1");
     stage.settle();
     let publish = |module: &str, flags: &[&str]| {
         let file = tempfile::Builder::new().suffix(".wasm").tempfile().unwrap();
@@ -180,10 +180,12 @@ fn a_publish_asks_first_only_if_it_may_close_clients() {
         "may close 1 client ",
     );
     drop(of_an_older_library);
-    crate::rig::wait_until("it to leave", || stage.copy(0, "gamut")["clients"] == 3);
+    crate::rig::wait_until("it to leave", || {
+        stage.copy(0, "gamut")["clients"] == players.len()
+    });
     assert_says(
         publish("gamut-narrower", &[]).unwrap_err(),
-        "may close 3 clients",
+        &format!("may close {} clients", players.len()),
     );
     assert_says(
         publish("gamut-narrower", &["--break-clients"]).unwrap(),
