@@ -21,6 +21,9 @@ namespace Reprise
         private readonly Callbacks callbacks = new Callbacks();
         private readonly Cache cache = new Cache();
         private readonly Session session;
+        private readonly bool reusesRows;
+        private readonly Action pump;
+        private HandlerList updatedHandlers;
         private bool isPumping;
 
         protected Client(Options options)
@@ -36,7 +39,11 @@ namespace Reprise
                 },
                 Closed = reason => callbacks.Add(() => Raise(Closed, it => it(reason))),
             };
-            session.View.Updated = missedEvents => callbacks.Add(() => Raise(Updated, it => it(missedEvents)));
+            reusesRows = options.ReuseRows;
+            pump = session.Pump;
+            Action moved = () => callbacks.Raise(Updated, ref updatedHandlers, false);
+            Action reloaded = () => callbacks.Raise(Updated, ref updatedHandlers, true);
+            session.View.Updated = missedEvents => callbacks.Add(missedEvents ? reloaded : moved);
             session.View.Lost = reason => callbacks.Add(() => Raise(ViewLost, it => it(reason)));
             session.View.Spoilt.Lost = (sql, reason) => callbacks.Add(() => Raise(QueryLost, it => it(sql, reason)));
         }
@@ -97,7 +104,7 @@ namespace Reprise
 
         /// <summary>Applies what has arrived, runs the callbacks, and looks after the connection.</summary>
         /// <exception cref="AggregateException">What callbacks threw. The rest of them have still run.</exception>
-        public void Pump() => Step(session.Pump);
+        public void Pump() => Step(pump);
 
         /// <summary>Says goodbye, so that the player leaves the world at once, and settles every request.</summary>
         public void Dispose()
@@ -189,16 +196,16 @@ namespace Reprise
             return new Verdict<T>(Outcome.Unknown, error);
         }
 
-        internal Mirror<TRow> Bind<TRow>(Shape shape, Func<Reader, TRow> read, Action<TRow, TRow> changed)
+        internal Mirror<TRow> Bind<TRow>(Shape shape, Func<Reader, TRow> read, Refill<TRow> refill, Action<Callbacks, TRow, TRow> changed)
             where TRow : class
         {
-            var mirror = new Mirror<TRow> { Shape = shape, Read = read };
-            mirror.Changed = (before, after) => callbacks.Add(() => changed(before, after));
+            var mirror = new Mirror<TRow> { Shape = shape, Read = read, Refill = refill, ReusesRows = reusesRows && refill != null };
+            mirror.CallBack(callbacks, changed);
             cache.Bind(shape.Table, mirror);
             return mirror;
         }
 
-        internal void Raise<T>(T handlers, Action<T> call) where T : class => callbacks.Raise(handlers, call);
+        private void Raise<T>(T handlers, Action<T> call) where T : class => callbacks.Raise(handlers, call);
 
         /// <summary>A callback that pumps is already inside a pump, which will carry on.</summary>
         private void Step(Action step)

@@ -8,6 +8,8 @@ namespace Reprise
         public const int MaxFrameBytes = 1 << 20;
         /// <summary>What a compressed frame from a node may come to.</summary>
         public const int MaxDecompressedBytes = 2 << 20;
+        /// <summary>A buffer that is used again is let go if it has grown beyond this, as for a whole view.</summary>
+        public const int MaxKeptBufferBytes = 1 << 20;
         public const int MaxArgumentBytes = 512 << 10;
         public const int MaxSqlBytes = 16 << 10;
         public const int MaxQueriesInFlight = 32;

@@ -34,6 +34,14 @@ namespace Reprise
         public bool Compress { get; set; } = true;
 
         /// <summary>
+        /// Whether a row stays one object while it is in the view, and is changed in place, so that a change makes no
+        /// garbage. The earlier row that <c>Updated</c> is given then lasts only until the callback returns.
+        /// Turn it on for tables that change every tick. It is off because a game may keep rows, and count on their
+        /// never changing: see journal/decisions/csharp-garbage.md.
+        /// </summary>
+        public bool ReuseRows { get; set; }
+
+        /// <summary>
         /// Whether to ask for the world's time with each update, which <see cref="WorldClock.UpdatedAt"/> gives. Turn it on
         /// to interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
         /// </summary>

@@ -7,20 +7,28 @@ using System.Linq;
 namespace Reprise
 {
     /// <summary>
-    /// The rows of one table that are in the view. A change replaces a row, so the objects never
-    /// change. Callbacks come during a pump, once the whole update that brought them is in the cache.
+    /// For bindings: sets each column of <paramref name="row"/>, or of a new one if that is null. Those that have not
+    /// changed are taken from <paramref name="before"/>.
+    /// </summary>
+    public delegate TRow Refill<TRow>(Reader reader, TRow before, TRow row);
+
+    /// <summary>
+    /// The rows of one table that are in the view. A change replaces a row, so the objects never change, unless
+    /// <see cref="Options.ReuseRows"/> is on. Callbacks come during a pump, once the whole update that brought them is in the cache.
     /// </summary>
     public class Table<TRow, TColumns> : Query<TRow, TColumns> where TRow : class where TColumns : new()
     {
         private readonly Mirror<TRow> mirror;
+        private readonly Writer lookupKey = new Writer();
+        private HandlerList inserted, updated, deleted;
 
-        protected Table(Client client, Shape shape, Func<Reader, TRow> read) : base(shape, read)
+        protected Table(Client client, Shape shape, Func<Reader, TRow> read, Refill<TRow> refill = null) : base(shape, read)
         {
-            mirror = client.Bind(shape, read, (before, after) =>
+            mirror = client.Bind(shape, read, refill, (callbacks, before, after) =>
             {
-                if (before == null) client.Raise(Inserted, it => it(after));
-                else if (after == null) client.Raise(Deleted, it => it(before));
-                else client.Raise(Updated, it => it(after, before));
+                if (before == null) callbacks.Raise(Inserted, ref inserted, after);
+                else if (after == null) callbacks.Raise(Deleted, ref deleted, before);
+                else callbacks.Raise(Updated, ref updated, after, before);
             });
         }
 
@@ -42,6 +50,13 @@ namespace Reprise
         protected IReadOnlyList<TRow> Matching(string index, Func<Writer, TRow, Writer> writeKey, Writer key) =>
             mirror.Index(index, writeKey).Get(key);
 
+        /// <summary>The same for a unique index. It is null if there is no such row.</summary>
+        protected TRow Find(string index, Func<Writer, TRow, Writer> writeKey, Writer key) =>
+            mirror.Index(index, writeKey).Find(key);
+
+        /// <summary>An empty writer for the key of a look-up.</summary>
+        protected Writer NewKey() => lookupKey.Clear();
+
         protected static TRow Only(IReadOnlyList<TRow> rows) => rows.Count == 0 ? null : rows[0];
     }
 
@@ -52,12 +67,13 @@ namespace Reprise
     public sealed class LiveResult
     {
         internal readonly Mirror<IReadOnlyDictionary<string, object>> Mirror =
-            new Mirror<IReadOnlyDictionary<string, object>> { Changed = (before, after) => { } };
+            new Mirror<IReadOnlyDictionary<string, object>>();
 
         /// <summary>If the query has <c>EVERY</c>, the key of the row at each place.</summary>
         internal Func<int, Slice> KeyAt;
 
         private string rowType;
+        private HandlerList changed;
 
         internal LiveResult(string sql) { Sql = sql; }
 
@@ -85,7 +101,7 @@ namespace Reprise
 
         internal LiveResult CallingBackThrough(Callbacks callbacks)
         {
-            Mirror.Changed = (before, after) => callbacks.Add(() => callbacks.Raise(Changed, it => it(after, before)));
+            Mirror.CallBack(callbacks, (through, before, after) => through.Raise(Changed, ref changed, after, before));
             return this;
         }
     }
@@ -93,9 +109,11 @@ namespace Reprise
     /// <summary>A stream of events, which are not kept.</summary>
     public sealed class Events<TRow, TColumns> : Query<TRow, TColumns> where TRow : class where TColumns : new()
     {
+        private HandlerList happened;
+
         public Events(Client client, Shape shape, Func<Reader, TRow> read) : base(shape, read)
         {
-            client.Bind(shape, read, (before, after) => client.Raise(Happened, it => it(after)));
+            client.Bind(shape, read, null, (callbacks, before, after) => callbacks.Raise(Happened, ref happened, after));
         }
 
         /// <summary>Events come in the order of their transactions, each once, however many queries match it.</summary>

@@ -41,7 +41,7 @@ internal static class Refusals
 
     private sealed class Bound : Mirror
     {
-        public override bool Touch(Slice key, Source source, bool isHeld) => false;
+        public override Slice? Touch(Slice key, Source source, bool isHeld) => null;
         public override void Show(Slice key) { }
         public override void Happen(Slice row) { }
     }

@@ -10,7 +10,7 @@ using System.Linq;
 
 namespace Reprise
 {
-    /// <summary>One live query's rows, by key. Each is its columns' packed values.</summary>
+    /// <summary>One live query's rows, by key. Each is its columns' packed values, which a patch overwrites, so none is shared.</summary>
     internal sealed class Source
     {
         public readonly Dictionary<Slice, Slice[]> Rows = new Dictionary<Slice, Slice[]>();
@@ -32,6 +32,14 @@ namespace Reprise
     {
         private enum Operation { Put, Patch, Remove, Event }
 
+        private struct Showing
+        {
+            public Mirror Mirror;
+            /// <summary>A row's key, or a whole event.</summary>
+            public Slice Bytes;
+            public bool IsEvent;
+        }
+
         /// <summary>Stands for the table of a query that has a result of its own.</summary>
         private const int OwnResult = 65535;
         /// <summary>The same for one that has <c>EVERY</c>.</summary>
@@ -45,7 +53,9 @@ namespace Reprise
         private readonly Dictionary<string, LiveResult> results = new Dictionary<string, LiveResult>();
         private readonly Dictionary<int, Source> sources = new Dictionary<int, Source>();
         /// <summary>A step for each row that the update in progress has touched, and for each event.</summary>
-        private readonly List<Action> showings = new List<Action>();
+        private readonly List<Showing> showings = new List<Showing>();
+        private readonly Reader sections = new Reader(), operations = new Reader(), values = new Reader();
+        private readonly Writer scratch = new Writer();
 
         public void Bind(string table, Mirror mirror) => mirrors.Add(table, mirror);
 
@@ -117,11 +127,10 @@ namespace Reprise
 
         public void Apply(Slice delta)
         {
-            for (var reader = new Reader(delta); !reader.IsAtEnd;)
+            for (sections.Over(delta); !sections.IsAtEnd;)
             {
-                var source = sources[reader.Int()];
-                var operations = new Reader(reader.Sized());
-                while (!operations.IsAtEnd) Apply(source, operations);
+                var source = sources[sections.Int()];
+                for (operations.Over(sections.Sized()); !operations.IsAtEnd;) ApplyNext(source);
             }
         }
 
@@ -150,7 +159,11 @@ namespace Reprise
         /// <summary>Ends an update: shows the game's tables what each touched row has become.</summary>
         public void Show()
         {
-            foreach (var show in showings) show();
+            foreach (var it in showings)
+            {
+                if (it.IsEvent) it.Mirror.Happen(it.Bytes);
+                else it.Mirror.Show(it.Bytes);
+            }
             showings.Clear();
         }
 
@@ -173,15 +186,15 @@ namespace Reprise
                 }
                 foreach (var row in source.Rows.ToList())
                 {
-                    Write(source, row.Key, columns.Select(column => column(row.Value)).ToArray());
+                    Write(source, row.Key, columns.Select(column => column(row.Value).Copy()).ToArray());
                 }
             }
         }
 
-        private void Apply(Source source, Reader operations)
+        private void ApplyNext(Source source)
         {
             var head = operations.Uint();
-            var bytes = new Slice(operations.Take(head >> 2).ToArray());
+            var bytes = operations.Take(head >> 2);
             var operation = (Operation)(head & 3);
             if (operation == Operation.Event && source.HasOwnResult)
             {
@@ -191,19 +204,19 @@ namespace Reprise
             switch (operation)
             {
                 case Operation.Put:
-                    var row = Layout.Split(source.Table.Columns, bytes);
+                    var row = Layout.Split(source.Table.Columns, bytes.Copy());
                     Write(source, source.IsSampled ? KeyAt(source.Rows.Count) : KeyOf(source.Table, row), row);
                     break;
                 case Operation.Patch:
-                    Write(source, bytes, Patched(source.Table, source.Rows[bytes], operations));
+                    Write(source, bytes, Patched(source.Table, source.Rows[bytes]));
                     break;
                 case Operation.Remove:
                     Write(source, bytes, null);
                     break;
                 default:
                     if (source.Mirror == null) break;
-                    var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes));
-                    showings.Add(() => source.Mirror.Happen(happened));
+                    var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes), scratch.Clear()).Copy();
+                    showings.Add(new Showing { Mirror = source.Mirror, Bytes = happened, IsEvent = true });
                     break;
             }
         }
@@ -221,35 +234,36 @@ namespace Reprise
         private static void DescribeResult(Source source)
         {
             var columns = source.Table.Columns;
-            source.WholeLayout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
+            source.WholeLayout = new Layout(Enumerable.Range(0, columns.Count).ToArray(), columns);
             source.Result.KeyAt = source.IsSampled ? KeyAt : (Func<int, Slice>)null;
             source.Result.ReadAs(DataType.StructOf(columns));
         }
 
         private static Slice KeyAt(int place) => new Slice(BitConverter.GetBytes(place));
 
-        private static Slice KeyOf(TableSchema table, Slice[] row)
+        private Slice KeyOf(TableSchema table, Slice[] row)
         {
-            var key = new Writer();
-            foreach (var place in table.Key) table.Columns[place].Type.WriteKey(new Reader(row[place]), key);
-            return new Slice(key.ToArray());
+            var key = scratch.Clear();
+            foreach (var place in table.Key) table.Columns[place].Type.WriteKey(values.Over(row[place]), key);
+            return key.Written.Copy();
         }
 
-        private static Slice[] Patched(TableSchema table, Slice[] row, Reader operations)
+        private Slice[] Patched(TableSchema table, Slice[] row)
         {
             var mask = operations.Uint();
-            var values = new Reader(operations.Bytes());
+            values.Over(operations.Sized());
             for (var place = 0; place < row.Length; place++)
             {
-                if ((mask >> place & 1) == 1) row[place] = table.Columns[place].Type.Take(values);
+                if ((mask >> place & 1) == 1) row[place] = table.Columns[place].Type.Take(values).CopyOver(row[place]);
             }
             return row;
         }
 
+        /// <summary>The key is kept only if the query had no such row, so that of a patch may be part of a frame.</summary>
         private void Write(Source source, Slice key, Slice[] row)
         {
             // A number that does not fit must throw now, before any of its update is shown.
-            if (row != null && source.Layout?.Translations.Count > 0) source.Layout.Project(row);
+            if (row != null && source.Layout?.Translations.Count > 0) source.Layout.Project(row, scratch.Clear());
             if (row == null) source.Rows.Remove(key);
             else source.Rows[key] = row;
             Touch(source.Mirror, source, key, row != null);
@@ -258,7 +272,8 @@ namespace Reprise
 
         private void Touch(Mirror mirror, Source source, Slice key, bool isHeld)
         {
-            if (mirror != null && mirror.Touch(key, source, isHeld)) showings.Add(() => mirror.Show(key));
+            var lasting = mirror?.Touch(key, source, isHeld);
+            if (lasting.HasValue) showings.Add(new Showing { Mirror = mirror, Bytes = lasting.Value });
         }
     }
 }

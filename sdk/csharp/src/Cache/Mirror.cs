@@ -1,4 +1,7 @@
 // One table's rows as the game sees them: each once, unpacked, and as of one position.
+//
+// A change to a row allocates at most that row and its changed columns. So nothing here may make a closure, an
+// enumerator or a buffer for each.
 
 using System;
 using System.Collections.Generic;
@@ -12,8 +15,8 @@ namespace Reprise
         /// <summary>Null for a result, which shows every column that its query has.</summary>
         public Shape Shape;
 
-        /// <summary>Notes whether a query now has a row. True if this is the update's first word of it.</summary>
-        public abstract bool Touch(Slice key, Source source, bool isHeld);
+        /// <summary>Notes whether a query now has a row. If this is the update's first word of it, returns a key that lasts.</summary>
+        public abstract Slice? Touch(Slice key, Source source, bool isHeld);
 
         public abstract void Show(Slice key);
 
@@ -25,6 +28,7 @@ namespace Reprise
         private sealed class Entry
         {
             public readonly List<Source> Holders = new List<Source>(1);
+            public Slice Key;
             public bool IsTouched;
             public Slice Packed;
             public TRow Row;
@@ -32,13 +36,29 @@ namespace Reprise
             public Func<Reader, TRow> Read;
         }
 
+        /// <summary>A row as it was and as it is. Either may be null, and an event has no past.</summary>
+        private struct Change
+        {
+            public TRow Before, After;
+        }
+
         public Func<Reader, TRow> Read;
-        /// <summary>Takes a row as it was and as it is. Either may be null, and an event has no past.</summary>
-        public Action<TRow, TRow> Changed;
+        /// <summary>Null unless the rows are a table's.</summary>
+        public Refill<TRow> Refill;
+        /// <summary>See <see cref="Options.ReuseRows"/>.</summary>
+        public bool ReusesRows;
 
         private readonly Dictionary<Slice, Entry> entries = new Dictionary<Slice, Entry>();
         /// <summary>Each is built when it is first used, and kept up from then on.</summary>
         private readonly Dictionary<string, RowIndex<TRow>> indexes = new Dictionary<string, RowIndex<TRow>>();
+        /// <summary>Those whose callbacks are due. There is one <see cref="announce"/> among the callbacks for each.</summary>
+        private readonly Queue<Change> unannounced = new Queue<Change>();
+        /// <summary>Objects that have held what a row was, and can again.</summary>
+        private readonly Stack<TRow> spares = new Stack<TRow>();
+        private readonly Reader reader = new Reader();
+        private readonly Writer projection = new Writer();
+        private Callbacks callbacks;
+        private Action announce;
 
         public int Count { get; private set; }
         /// <summary>An update that fails leaves entries that were never shown, and so have no row.</summary>
@@ -46,76 +66,77 @@ namespace Reprise
 
         public TRow this[Slice key] => entries[key].Row;
 
+        /// <summary>From now on, has <paramref name="changed"/> called with each row as it was and as it is.</summary>
+        public void CallBack(Callbacks through, Action<Callbacks, TRow, TRow> changed)
+        {
+            callbacks = through;
+            announce = announce ?? (() =>
+            {
+                var change = unannounced.Dequeue();
+                changed(callbacks, change.Before, change.After);
+                if (ReusesRows && change.Before != null && change.After != null) spares.Push(change.Before);
+            });
+        }
+
         public RowIndex<TRow> Index(string name, Func<Writer, TRow, Writer> writeKey)
         {
             if (indexes.TryGetValue(name, out var index)) return index;
             indexes[name] = index = new RowIndex<TRow>(writeKey);
-            foreach (var row in Rows) index.Replace(null, row);
+            foreach (var row in Rows) index.Replace(null, null, row);
             return index;
         }
 
-        public override bool Touch(Slice key, Source source, bool isHeld)
+        public override Slice? Touch(Slice key, Source source, bool isHeld)
         {
-            if (!entries.TryGetValue(key, out var entry)) entries[key] = entry = new Entry();
+            if (!entries.TryGetValue(key, out var entry))
+            {
+                entry = new Entry { Key = key.Copy() };
+                entries[entry.Key] = entry;
+            }
             entry.Holders.Remove(source);
             if (isHeld) entry.Holders.Add(source);
 
             var isFirst = !entry.IsTouched;
             entry.IsTouched = true;
-            return isFirst;
+            return isFirst ? entry.Key : (Slice?)null;
         }
 
         public override void Show(Slice key)
         {
             var entry = entries[key];
             entry.IsTouched = false;
-            var holder = entry.Holders.FirstOrDefault();
-            if (holder == null) entries.Remove(key);
-
-            var layout = Shape == null ? holder?.WholeLayout : holder?.Layout;
-            var packed = layout?.Project(holder.Rows[key]) ?? default(Slice);
-            if (packed.Equals(entry.Packed) && (holder == null || entry.Read == Read)) return;
-            var before = entry.Row;
-            entry.Packed = packed;
-            entry.Read = Read;
-            entry.Row = holder == null ? null : Read(new Reader(packed));
-            Count += (entry.Row == null ? 0 : 1) - (before == null ? 0 : 1);
-            foreach (var index in indexes.Values) index.Replace(before, entry.Row);
+            TRow held = entry.Row, before = held;
+            if (entry.Holders.Count == 0)
+            {
+                entries.Remove(key);
+                if (held == null) return;
+                entry.Row = null;
+            }
+            else
+            {
+                var holder = entry.Holders[0];
+                var layout = Shape == null ? holder.WholeLayout : holder.Layout;
+                var packed = layout.Project(holder.Rows[key], projection.Clear());
+                if (packed.Equals(entry.Packed) && entry.Read == Read) return;
+                if (held != null && ReusesRows) before = Refill(reader.Over(packed, layout.NoneChanged), held, spares.Count > 0 ? spares.Pop() : null);
+                entry.Row = held == null || Refill == null
+                    ? Read(reader.Over(packed))
+                    : Refill(reader.Over(packed, layout.UnchangedSizes(entry.Packed, packed)), before, ReusesRows ? held : null);
+                entry.Packed = packed.CopyOver(entry.Packed);
+                entry.Read = Read;
+            }
+            Count += (entry.Row == null ? 0 : 1) - (held == null ? 0 : 1);
+            foreach (var index in indexes) index.Value.Replace(held, before, entry.Row);
             Changed(before, entry.Row);
         }
 
-        public override void Happen(Slice packed) => Changed(null, Read(new Reader(packed)));
-    }
+        public override void Happen(Slice packed) => Changed(null, Read(reader.Over(packed)));
 
-    /// <summary>The rows by their packed values in some columns.</summary>
-    internal sealed class RowIndex<TRow> where TRow : class
-    {
-        private readonly Dictionary<Slice, HashSet<TRow>> groups = new Dictionary<Slice, HashSet<TRow>>();
-        private readonly Func<Writer, TRow, Writer> writeKey;
-
-        public RowIndex(Func<Writer, TRow, Writer> writeKey) { this.writeKey = writeKey; }
-
-        public IReadOnlyList<TRow> Get(Writer key) =>
-            key.Problem == null && groups.TryGetValue(new Slice(key.ToArray()), out var group)
-                ? group.ToArray()
-                : new TRow[0];
-
-        public void Replace(TRow before, TRow after)
+        private void Changed(TRow before, TRow after)
         {
-            if (before != null)
-            {
-                var key = KeyOf(before);
-                groups[key].Remove(before);
-                if (groups[key].Count == 0) groups.Remove(key);
-            }
-            if (after != null)
-            {
-                var key = KeyOf(after);
-                if (!groups.ContainsKey(key)) groups[key] = new HashSet<TRow>();
-                groups[key].Add(after);
-            }
+            if (announce == null) return;
+            unannounced.Enqueue(new Change { Before = before, After = after });
+            callbacks.Add(announce);
         }
-
-        private Slice KeyOf(TRow row) => new Slice(writeKey(new Writer(), row).ToArray());
     }
 }

@@ -76,7 +76,7 @@ namespace Reprise
         internal Layout Within(IReadOnlyList<Field> live)
         {
             var names = live.Select(column => column.Name).ToList();
-            var layout = new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray());
+            var layout = new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray(), live);
             foreach (var column in columns)
             {
                 var place = names.IndexOf(column.Key);
@@ -99,9 +99,21 @@ namespace Reprise
         /// <summary>By place, for the columns whose types have grown since the bindings were written.</summary>
         public readonly Dictionary<int, Func<Slice, Slice>> Translations = new Dictionary<int, Func<Slice, Slice>>();
 
-        private readonly int[] places;
+        /// <summary>For a reader that is to copy every column of a row from another.</summary>
+        public readonly int[] NoneChanged;
 
-        public Layout(int[] places) { this.places = places; }
+        private readonly int[] places;
+        private readonly bool[] hasFixedSize;
+        /// <summary>The size of each column of the row that was last projected.</summary>
+        private readonly int[] sizes;
+
+        public Layout(int[] places, IReadOnlyList<Field> live)
+        {
+            this.places = places;
+            hasFixedSize = places.Select(place => place >= 0 && live[place].Type.HasFixedSize).ToArray();
+            NoneChanged = new int[places.Length];
+            sizes = new int[places.Length];
+        }
 
         public static Slice[] Split(IReadOnlyList<Field> columns, Slice row)
         {
@@ -112,21 +124,35 @@ namespace Reprise
         }
 
         /// <summary>The row, packed as the bindings expect it.</summary>
-        public Slice Project(Slice[] row)
-        {
-            if (Translations.Count > 0) row = (Slice[])row.Clone();
-            foreach (var grown in Translations) row[grown.Key] = grown.Value(row[grown.Key]);
+        public Slice Project(Slice[] row) => Project(row, new Writer());
 
-            var size = 0;
-            foreach (var place in places) size += row[place].Length;
-            var packed = new byte[size];
-            size = 0;
-            foreach (var place in places)
+        public Slice Project(Slice[] row, Writer writer)
+        {
+            for (var column = 0; column < places.Length; column++)
             {
-                Buffer.BlockCopy(row[place].Array, row[place].Start, packed, size, row[place].Length);
-                size += row[place].Length;
+                var value = row[places[column]];
+                if (Translations.Count > 0 && Translations.TryGetValue(places[column], out var translate)) value = translate(value);
+                sizes[column] = value.Length;
+                writer.Raw(value);
             }
-            return new Slice(packed);
+            return writer.Written;
+        }
+
+        /// <summary>For the row that was just projected, the size of each column that is as it was before, and -1 for the others.</summary>
+        public int[] UnchangedSizes(Slice before, Slice after)
+        {
+            // No packed value is the start of another. But once a column may have changed its size, the rest may have moved.
+            var isAligned = true;
+            for (int column = 0, offset = 0; column < sizes.Length; column++)
+            {
+                var size = sizes[column];
+                var isSame = isAligned && offset + size <= before.Length
+                    && new Slice(before.Array, before.Start + offset, size).Equals(new Slice(after.Array, after.Start + offset, size));
+                if (!isSame) sizes[column] = -1;
+                isAligned &= isSame || hasFixedSize[column];
+                offset += size;
+            }
+            return sizes;
         }
     }
 }

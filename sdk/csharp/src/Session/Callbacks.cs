@@ -7,6 +7,19 @@ using System.Threading.Tasks;
 
 namespace Reprise
 {
+    /// <summary>An event's handlers one by one, which .NET gives only in a new array each time.</summary>
+    internal struct HandlerList
+    {
+        private Delegate handlers;
+        private Delegate[] each;
+
+        public Delegate[] Of(Delegate present)
+        {
+            if (!ReferenceEquals(handlers, present)) each = (handlers = present).GetInvocationList();
+            return each;
+        }
+    }
+
     internal sealed class Callbacks
     {
         private readonly Queue<Action> due = new Queue<Action>();
@@ -30,6 +43,27 @@ namespace Reprise
         {
             if (handlers == null) return;
             foreach (var handler in (handlers as Delegate).GetInvocationList()) Try(() => call(handler as T));
+        }
+
+        /// <summary>The same for what happens so often that it must allocate nothing.</summary>
+        public void Raise<T>(Action<T> handlers, ref HandlerList list, T value)
+        {
+            if (handlers == null) return;
+            foreach (Action<T> handler in list.Of(handlers))
+            {
+                try { handler(value); }
+                catch (Exception error) { thrown.Add(error); }
+            }
+        }
+
+        public void Raise<T>(Action<T, T> handlers, ref HandlerList list, T value, T earlier)
+        {
+            if (handlers == null) return;
+            foreach (Action<T, T> handler in list.Of(handlers))
+            {
+                try { handler(value, earlier); }
+                catch (Exception error) { thrown.Add(error); }
+            }
         }
 
         private void Try(Action callback)

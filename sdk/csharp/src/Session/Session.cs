@@ -134,9 +134,10 @@ namespace Reprise
                 var frame = heard.Pieces.NextFrame(heard.Socket);
                 if (frame == null) break;
                 watch.Heard(Now);
-                try { frame = heard.Decompressor.Expand(frame); }
+                Slice plain;
+                try { plain = heard.Decompressor.Expand(frame); }
                 catch (RepriseException error) { Close(error); return; }
-                Read(heard, new Reader(frame));
+                Read(heard, new Reader(plain));
             }
             if (link == heard && state == SocketState.Closed) Leave(Unavailable(heard.DescribeFailure()), Failure.Broken);
         }

@@ -70,11 +70,25 @@ namespace Reprise
         public Slice Take(Reader reader)
         {
             var start = reader.Offset;
-            if (kind >= Kind.Option) Unpack(reader);
+            if (inner != null)
+            {
+                for (var left = kind == Kind.List ? reader.Count() : reader.Bool() ? 1 : 0; left > 0; left--) inner.Take(reader);
+            }
+            else if (kind == Kind.Struct)
+            {
+                for (var place = 0; place < fields.Count; place++) fields[place].Type.Take(reader);
+            }
+            else if (kind == Kind.Enum) fields[reader.Variant(fields.Count)].Type.Take(reader);
             else if (Sizes[(int)kind] == 0) reader.Sized();
             else reader.Take(Sizes[(int)kind]);
             return reader.Since(start);
         }
+
+        /// <summary>Whether all its values take the same number of bytes.</summary>
+        public bool HasFixedSize =>
+            kind == Kind.Struct ? fields.All(it => it.Type.HasFixedSize)
+            : kind == Kind.Enum ? fields.All(it => it.Type.IsUnit)
+            : inner == null && Sizes[(int)kind] > 0;
 
         /// <summary>Writes one packed value as a key has it: text and bytes are escaped and ended.</summary>
         public void WriteKey(Reader reader, Writer key)

@@ -1,5 +1,7 @@
 // Turns a node's compressed frames into plain ones. crates/types/src/protocol/compression has the format.
 
+using System;
+
 namespace Reprise
 {
     /// <summary>Must be given each frame of one socket, in order.</summary>
@@ -10,40 +12,51 @@ namespace Reprise
 
         private sealed class Slot
         {
-            public byte[] Bytes;
+            public readonly byte[] Bytes = new byte[SlotBytes];
+            public int Length;
             /// <summary>Its lowest bit stands for the last byte.</summary>
             public ulong Mask;
         }
 
+        private static readonly byte[] Zeros = new byte[SlotBytes];
+
         private readonly Slot[] slots = new Slot[Slots];
         private int nextSlot;
         private long position;
+        private readonly Reader reader = new Reader();
+        private readonly Writer plain = new Writer(), delta = new Writer();
 
-        /// <summary>A plain frame is returned as it is.</summary>
-        public byte[] Expand(byte[] frame)
+        /// <summary>A plain frame is returned as it is. One that has only updates lasts until the next is expanded.</summary>
+        public Slice Expand(byte[] frame)
         {
-            if (frame.Length == 0 || frame[0] < Messages) return frame;
-            var reader = new Reader(frame);
-            Writer plain = new Writer(), delta = null;
+            if (frame.Length == 0 || frame[0] < Messages) return new Slice(frame);
+            reader.Over(new Slice(frame));
+            plain.Clear();
+            delta.Clear();
+            bool isInDelta = false, hasMessages = false;
 
             while (!reader.IsAtEnd)
             {
                 var item = reader.U8();
                 if (item < Delta)
                 {
-                    if (delta == null) throw Malformed("has a slot outside a delta");
-                    delta.Raw(item == Literal ? reader.Sized() : Change(item, reader));
+                    if (!isInDelta) throw Malformed("has a slot outside a delta");
+                    delta.Raw(item == Literal ? reader.Sized() : Change(item));
                 }
                 else
                 {
-                    if (delta != null) plain.Bytes(delta.ToArray());
-                    delta = item == Messages ? null : new Writer();
+                    if (isInDelta) plain.Sized(delta.Written);
+                    delta.Clear();
+                    isInDelta = item != Messages;
+                    hasMessages |= item == Messages;
                     if (item == Messages) plain.Raw(reader.Sized());
                     if (item == Update) plain.U8((byte)NodeMessage.Update).Uint(Step(reader.Uint()));
                 }
-                if (plain.Length + (delta?.Length ?? 0) > Limits.MaxDecompressedBytes) throw Malformed("comes to too much");
+                if (plain.Length + delta.Length > Limits.MaxDecompressedBytes) throw Malformed("comes to too much");
             }
-            return (delta == null ? plain : plain.Bytes(delta.ToArray())).ToArray();
+            if (isInDelta) plain.Sized(delta.Written);
+            // Parts of other messages are kept, such as a schema or a query's rows.
+            return hasMessages ? plain.Written.Copy() : plain.Written;
         }
 
         private long Step(ulong step)
@@ -52,10 +65,10 @@ namespace Reprise
             return position += (long)step;
         }
 
-        private Slice Change(byte item, Reader reader)
+        private Slice Change(byte item)
         {
-            var slot = Find(item, reader);
-            var place = slot.Bytes.Length;
+            var slot = Find(item);
+            var place = slot.Length;
             if (item >= Remask) slot.Mask = reader.Uint();
             if (slot.Mask >> place != 0) throw Malformed("has a mask that reaches beyond its slot");
             for (var mask = slot.Mask; mask != 0; mask >>= 1)
@@ -63,24 +76,27 @@ namespace Reprise
                 place--;
                 if ((mask & 1) == 1) slot.Bytes[place] = reader.U8();
             }
-            return new Slice(slot.Bytes);
+            return new Slice(slot.Bytes, 0, slot.Length);
         }
 
-        private Slot Find(byte item, Reader reader)
+        private Slot Find(byte item)
         {
             var operand = item < Remask ? item : reader.U8();
             if (item == Fill)
             {
                 if (operand > SlotBytes) throw Malformed("has a slot that is too long");
-                return Keep(new byte[operand]);
+                return Keep(Zeros, operand);
             }
             if (operand >= Slots || slots[operand] == null) throw Malformed("names an empty slot");
-            return item == Copy ? Keep((byte[])slots[operand].Bytes.Clone()) : slots[operand];
+            return item == Copy ? Keep(slots[operand].Bytes, slots[operand].Length) : slots[operand];
         }
 
-        private Slot Keep(byte[] bytes)
+        private Slot Keep(byte[] bytes, int length)
         {
-            var slot = slots[nextSlot] = new Slot { Bytes = bytes };
+            var slot = slots[nextSlot] = slots[nextSlot] ?? new Slot();
+            Buffer.BlockCopy(bytes, 0, slot.Bytes, 0, length);
+            slot.Length = length;
+            slot.Mask = 0;
             nextSlot = (nextSlot + 1) % Slots;
             return slot;
         }

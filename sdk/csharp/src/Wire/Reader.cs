@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Runtime.InteropServices;
 using System.Text;
 
 namespace Reprise
@@ -9,16 +10,43 @@ namespace Reprise
     /// <summary>Takes packed values, one after another. Generated bindings use it.</summary>
     public sealed class Reader
     {
-        private readonly byte[] bytes;
-        private readonly int end;
+        /// <summary>.NET Standard 2.0 has no other way to take a float's bits without an array.</summary>
+        [StructLayout(LayoutKind.Explicit)]
+        internal struct FloatBits
+        {
+            [FieldOffset(0)] public uint Bits;
+            [FieldOffset(0)] public float Value;
+        }
+
+        private byte[] bytes;
+        private int end;
+        /// <summary>For each column of a row that has changed, its size if it is as it was, and otherwise -1.</summary>
+        private int[] unchangedSizes;
+        private int column;
+
+        internal Reader() { }
 
         internal Reader(byte[] bytes) : this(new Slice(bytes)) { }
 
-        internal Reader(Slice slice)
+        internal Reader(Slice slice) { Over(slice); }
+
+        /// <summary>Starts again, so that one reader does for every row.</summary>
+        internal Reader Over(Slice slice, int[] unchanged = null)
         {
             bytes = slice.Array;
             Offset = slice.Start;
             end = slice.Start + slice.Length;
+            unchangedSizes = unchanged;
+            column = 0;
+            return this;
+        }
+
+        /// <summary>Called before each column of a row. Passes over it if it is as it was before the row changed.</summary>
+        public bool SkipIfUnchanged()
+        {
+            var size = unchangedSizes[column++];
+            if (size >= 0) Take((ulong)size);
+            return size >= 0;
         }
 
         internal int Offset { get; private set; }
@@ -33,7 +61,7 @@ namespace Reprise
         public short I16() => unchecked((short)(U16() ^ 0x8000));
         public int I32() => unchecked((int)U32()) ^ int.MinValue;
         public long I64() => unchecked((long)U64()) ^ long.MinValue;
-        public float F32() => BitConverter.ToSingle(BitConverter.GetBytes(U32()), 0);
+        public float F32() => new FloatBits { Bits = U32() }.Value;
         public double F64() => BitConverter.Int64BitsToDouble(unchecked((long)U64()));
         public byte[] Bytes() => Sized().ToArray();
         public Identity Identity() => new Identity(U64(), U64());

@@ -27,6 +27,16 @@ namespace Reprise
             return copy;
         }
 
+        public Slice Copy() => new Slice(ToArray());
+
+        /// <summary>The same bytes, in the place of <paramref name="own"/> if that is as long. Nothing else may refer to it.</summary>
+        public Slice CopyOver(Slice own)
+        {
+            if (own.Length != Length || own.Array == null) return Copy();
+            Buffer.BlockCopy(Array, Start, own.Array, own.Start, Length);
+            return own;
+        }
+
         public bool Equals(Slice other)
         {
             if (Length != other.Length) return false;

@@ -2,7 +2,6 @@
 
 using System;
 using System.Collections.Generic;
-using System.IO;
 using System.Text;
 
 namespace Reprise
@@ -10,7 +9,8 @@ namespace Reprise
     /// <summary>Appends packed values. Generated bindings use it.</summary>
     public sealed class Writer
     {
-        private readonly MemoryStream bytes = new MemoryStream();
+        private byte[] bytes = new byte[32];
+        private int length;
         private string argument;
 
         public Writer Bool(bool value) => BigEndian(value ? 1UL : 0UL, 1);
@@ -22,9 +22,9 @@ namespace Reprise
         public Writer I16(short value) => U16(unchecked((ushort)(value ^ short.MinValue)));
         public Writer I32(int value) => U32(unchecked((uint)(value ^ int.MinValue)));
         public Writer I64(long value) => U64(unchecked((ulong)(value ^ long.MinValue)));
-        public Writer F32(float value) => U32(BitConverter.ToUInt32(BitConverter.GetBytes(value), 0));
+        public Writer F32(float value) => U32(new Reader.FloatBits { Value = value }.Bits);
         public Writer F64(double value) => U64(unchecked((ulong)BitConverter.DoubleToInt64Bits(value)));
-        public Writer Bytes(byte[] value) => value == null ? Null() : Uint(value.Length).Raw(new Slice(value));
+        public Writer Bytes(byte[] value) => value == null ? Null() : Sized(new Slice(value));
         public Writer Identity(Identity value) => U64(value.High).U64(value.Low);
         public Writer Timestamp(Timestamp value) => I64(value.Microseconds);
         public Writer Duration(Duration value) => U64(value.Microseconds);
@@ -34,7 +34,10 @@ namespace Reprise
         {
             if (value == null) return Null();
             if (IsBroken(value)) return Refuse("has half of a surrogate pair");
-            return Bytes(Encoding.UTF8.GetBytes(value));
+            var size = Encoding.UTF8.GetByteCount(value);
+            Uint(size).MakeRoom(size);
+            length += Encoding.UTF8.GetBytes(value, 0, value.Length, bytes, length);
+            return this;
         }
 
         public Writer Option<T>(T value, Func<Writer, T, Writer> write) where T : class =>
@@ -91,19 +94,41 @@ namespace Reprise
             return U8((byte)rest);
         }
 
+        internal Writer Sized(Slice slice) => Uint(slice.Length).Raw(slice);
+
         internal Writer Raw(Slice slice)
         {
-            bytes.Write(slice.Array, slice.Start, slice.Length);
+            MakeRoom(slice.Length);
+            Buffer.BlockCopy(slice.Array, slice.Start, bytes, length, slice.Length);
+            length += slice.Length;
             return this;
         }
 
-        internal long Length => bytes.Length;
+        internal int Length => length;
 
-        internal byte[] ToArray() => bytes.ToArray();
+        /// <summary>What has been written, until more is.</summary>
+        internal Slice Written => new Slice(bytes, 0, length);
+
+        internal byte[] ToArray() => Written.ToArray();
+
+        /// <summary>Starts again, so that one writer does for every row.</summary>
+        internal Writer Clear()
+        {
+            if (bytes.Length > Limits.MaxKeptBufferBytes) bytes = new byte[32];
+            length = 0;
+            Problem = argument = null;
+            return this;
+        }
+
+        private void MakeRoom(int count)
+        {
+            if (bytes.Length - length < count) Array.Resize(ref bytes, Math.Max(checked(length + count), unchecked(2 * bytes.Length)));
+        }
 
         private Writer BigEndian(ulong value, int count)
         {
-            while (count-- > 0) bytes.WriteByte((byte)(value >> (count * 8) & 255));
+            MakeRoom(count);
+            while (count-- > 0) bytes[length++] = (byte)(value >> (count * 8) & 255);
             return this;
         }
     }

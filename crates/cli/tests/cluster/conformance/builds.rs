@@ -235,12 +235,18 @@ fn a_rust_query_is_refused_if_it_compares_a_payload() {
 /// What one of the suite's programs prints, once it is compiled with all the source in a folder.
 fn run_csharp(name: &str, source: &Path) -> String {
     let folder = tempfile::tempdir().unwrap();
-    let program = folder.path().join("Program.exe");
+    let printed = csharp_program(name, source, folder.path()).output();
+    String::from_utf8(printed.unwrap().stdout).unwrap()
+}
+
+pub(super) fn csharp_program(name: &str, source: &Path, folder: &Path) -> Command {
+    let program = folder.join("Program.exe");
     run(Command::new("mcs")
         .current_dir(source)
         .args(["-langversion:7", "-recurse:*.cs"])
         .arg(format!("-out:{}", program.display()))
         .arg(repository(&format!("tests/conformance/csharp/{name}.cs"))));
-    let printed = Command::new("mono").arg(program).output().unwrap().stdout;
-    String::from_utf8(printed).unwrap()
+    let mut mono = Command::new("mono");
+    mono.arg(program);
+    mono
 }

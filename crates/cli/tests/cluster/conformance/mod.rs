@@ -8,6 +8,7 @@ mod clock;
 mod compression;
 mod failover;
 mod files;
+mod garbage;
 mod growth;
 mod lost_refusal;
 mod meaning;
