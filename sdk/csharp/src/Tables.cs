@@ -57,6 +57,7 @@ namespace Reprise
         /// <summary>An empty writer for the key of a look-up.</summary>
         protected Writer NewKey() => lookupKey.Clear();
 
+        /// <summary>Bindings of earlier releases use it in place of <see cref="Find"/>.</summary>
         protected static TRow Only(IReadOnlyList<TRow> rows) => rows.Count == 0 ? null : rows[0];
     }
 

@@ -1,6 +1,6 @@
 //! A module that asks how much of its budget is left.
 
-use reprise_sandbox::CallContext;
+use reprise_sandbox::{CallContext, METERING_VERSION, Profiler, Runtime};
 use reprise_types::outside::operation;
 use reprise_types::resources::{READS_BUDGET, SECTION};
 use reprise_types::{FailureKind, Revision, wire};
@@ -73,4 +73,21 @@ fn a_script_is_told_from_revision_8_and_before_that_fails_as_older_binaries_have
     assert_eq!(refused.result.unwrap_err().kind, FailureKind::Trap);
     assert_eq!(answers(&mut Game::running(&module), at(8, 1000)).0[0], 999);
     assert_eq!([module.revision().0, unknown.revision().0], [8, 6]);
+}
+
+/// The profiler stops a call by giving it less. Were it told so, no sample would reach its last lines.
+#[test]
+fn a_profiler_samples_the_work_that_a_call_does_with_its_whole_budget() {
+    let body = "(loop (br_if 0 (i32.gt_u (call $budget_left) (i32.const 900))))";
+    let wasm = assemble(IMPORTS, &wire::encode(&schema()), "", body);
+    let profiler = Profiler::new(None);
+    let runtime = Runtime::with_profiler(profiler.clone()).unwrap();
+    profiler.switch(true);
+
+    let sampled = Game::running(&runtime.load(&wasm, METERING_VERSION).unwrap()).call(CONTEXT);
+
+    assert_eq!(sampled, Game::running(&load(&wasm).unwrap()).call(CONTEXT));
+    let stacks = profiler.profile().stacks;
+    let asking_us = stacks[&["act", "[budget_left]"].map(String::from).to_vec()];
+    assert!(asking_us > 80.0, "{stacks:?}");
 }

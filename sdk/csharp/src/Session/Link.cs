@@ -32,7 +32,7 @@ namespace Reprise
             {
                 for (var frame = Pieces.NextFrame(Socket); frame != null; frame = Pieces.NextFrame(Socket))
                 {
-                    for (var reader = new Reader(frame); !reader.IsAtEnd;)
+                    for (var reader = new Reader(frame.Value); !reader.IsAtEnd;)
                     {
                         switch ((NodeMessage)reader.Int())
                         {

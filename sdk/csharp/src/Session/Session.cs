@@ -135,7 +135,7 @@ namespace Reprise
                 if (frame == null) break;
                 watch.Heard(Now);
                 Slice plain;
-                try { plain = heard.Decompressor.Expand(frame); }
+                try { plain = heard.Decompressor.Expand(frame.Value); }
                 catch (RepriseException error) { Close(error); return; }
                 Read(heard, new Reader(plain));
             }

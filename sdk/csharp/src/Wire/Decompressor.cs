@@ -26,14 +26,14 @@ namespace Reprise
         private readonly Reader reader = new Reader();
         private readonly Writer plain = new Writer(), delta = new Writer();
 
-        /// <summary>A plain frame is returned as it is. One that has only updates lasts until the next is expanded.</summary>
-        public Slice Expand(byte[] frame)
+        /// <summary>A plain frame is returned as it is. Any other lasts until the next is expanded.</summary>
+        public Slice Expand(Slice frame)
         {
-            if (frame.Length == 0 || frame[0] < Messages) return new Slice(frame);
-            reader.Over(new Slice(frame));
+            if (frame.Length == 0 || frame.Array[frame.Start] < Messages) return frame;
+            reader.Over(frame);
             plain.Clear();
             delta.Clear();
-            bool isInDelta = false, hasMessages = false;
+            var isInDelta = false;
 
             while (!reader.IsAtEnd)
             {
@@ -48,15 +48,13 @@ namespace Reprise
                     if (isInDelta) plain.Sized(delta.Written);
                     delta.Clear();
                     isInDelta = item != Messages;
-                    hasMessages |= item == Messages;
                     if (item == Messages) plain.Raw(reader.Sized());
                     if (item == Update) plain.U8((byte)NodeMessage.Update).Uint(Step(reader.Uint()));
                 }
                 if (plain.Length + delta.Length > Limits.MaxDecompressedBytes) throw Malformed("comes to too much");
             }
             if (isInDelta) plain.Sized(delta.Written);
-            // Parts of other messages are kept, such as a schema or a query's rows.
-            return hasMessages ? plain.Written.Copy() : plain.Written;
+            return plain.Written;
         }
 
         private long Step(ulong step)

@@ -1,4 +1,6 @@
 // What a client and a node say to each other. docs/reference/protocol.md gives the layouts.
+//
+// The next frame overwrites this one, so bytes that outlast the handling of their message are copied.
 
 using System;
 using System.Collections.Generic;
@@ -180,7 +182,7 @@ namespace Reprise
         {
             Position = reader.Long(),
             Columns = Field.ReadAll(reader),
-            Rows = reader.List(it => it.Sized()),
+            Rows = reader.List(it => it.Sized().Copy()),
         };
     }
 

@@ -64,7 +64,7 @@ namespace Reprise
                 schema.Signatures[name] = $"{parameters} -> {DataType.Read(reader)}";
                 reader.Nullable(it => it.Uint());
             }
-            schema.Encoded = reader.Since(start);
+            schema.Encoded = reader.Since(start).Copy();
             return schema;
         }
 
