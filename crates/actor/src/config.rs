@@ -84,6 +84,8 @@ pub struct Tuning {
     pub messages_in_flight: usize,
     /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
     pub uses_express_path: bool,
+    /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
+    pub replicator_workers: u8,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -239,6 +241,7 @@ impl Default for Tuning {
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
             uses_express_path: true,
+            replicator_workers: 1,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,

@@ -17,6 +17,7 @@ use reprise_world::World;
 
 use crate::host::Host;
 use crate::host::context::Context;
+use crate::host::requests::HostView;
 use crate::host::shard::ShardState;
 use crate::peers::Peers;
 
@@ -36,8 +37,9 @@ pub(crate) fn with_context(test: impl FnOnce(&mut Context<'_>)) {
     test(&mut Context::new(
         WORLD,
         Default::default(),
-        host,
+        HostView::exclusive(host),
         shard,
+        &mut Default::default(),
         clocks,
         effects,
     ));

@@ -41,6 +41,8 @@ pub(crate) const MAX_WAITING_CHUNKED_BYTES: usize = 32 << 20;
 pub(crate) const MAX_PAUSED_CHUNKED_MESSAGES: usize =
     MAX_WAITING_CHUNKED_BYTES / CHUNKING_THRESHOLD_BYTES;
 pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_CHUNKED_BYTES + (64 << 20);
+/// The replicator wakes another thread for each so many events that its workers have. Fewer take less time than waking it.
+pub(crate) const MAIL_PER_THREAD: usize = 32;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// The same for a full disk, if the world has enough others with room.

@@ -142,6 +142,14 @@ impl Message {
         }
     }
 
+    /// The size of the entries that it carries.
+    pub fn entry_bytes(&self) -> usize {
+        match &self.body {
+            Body::Raft(it) => it.entries.iter().map(|it| it.data.len()).sum(),
+            _ => 0,
+        }
+    }
+
     /// Whether it is an append, a heartbeat, or the answer to one.
     pub fn is_routine(&self) -> bool {
         use MessageType::{MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse};

@@ -22,6 +22,7 @@ use crate::peers::{Credentials, Network, ReplicatorPart};
 use crate::runtime::code_cache::CodeCache;
 use crate::runtime::cores::Cores;
 use crate::runtime::executors::Executors;
+use crate::runtime::helpers::Helpers;
 use crate::runtime::jobs::{Jobs, Readers};
 use crate::runtime::pool::Pool;
 use crate::runtime::reactor::Reactor;
@@ -201,8 +202,12 @@ fn start_threads(
         disk::write_log(log, &room, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
+    let mut replicator = node.replicator;
+    replicator.set_threads(Box::new(Helpers::start(
+        settings.config.tuning.replicator_workers,
+    )?));
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
-        replicator: node.replicator,
+        replicator,
         network: Network::new(reactor, listener, credentials(settings))?,
         log: writer,
         ballast,

@@ -447,7 +447,7 @@ impl LogSender {
             }
             Some(lacking) if lacking > after => self.send(goal.min(lacking), brief, context),
             // What the node has yet to send would pass for a gap. The copy is woken once that has gone.
-            _ if context.host.spools.may_have(context.world) => {}
+            _ if context.host.may_have_spooled(context.world) => {}
             _ => {
                 let look = self.look(self.must_survey(), brief, known);
                 self.task

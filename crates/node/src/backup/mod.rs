@@ -143,7 +143,7 @@ impl Archiver {
     /// Returns the last entry that the log may drop.
     pub(crate) fn advance(&mut self, copy: &Holdings<'_>, context: &mut Context<'_>) -> LogIndex {
         self.finish_handing(context);
-        self.forsaken += context.host.take_spool_losses(context.world);
+        self.forsaken += context.take_spool_losses();
         let is_wanted = context.config().archiving.is_some() && self.is_archived(copy, context);
         // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
         if !is_wanted || !(context.votes() || self.is_in_debt(copy)) {

@@ -42,7 +42,7 @@ impl CatchUp {
         }
         if let Some(before) = self.measured.take() {
             let cost = progress.effort.measured.saturating_sub(before);
-            self.next_slice_at = context.shard.replay_share.pay(cost, now);
+            self.next_slice_at = context.shard.common().replay_share.pay(cost, now);
         }
         if !context.has_come(self.next_slice_at) {
             return delivered;

@@ -99,7 +99,7 @@ impl WorldCopy {
         self.wake(context);
         self.delivery.retire(context);
         self.reads.abandon();
-        context.shard.world_clocks.remove(&context.world);
+        *context.world_clock() = Default::default();
         (self.poison, self.archiver) = (Poison::new(context), Archiver::default());
         (
             self.fence,

@@ -105,7 +105,7 @@ impl WorldCopy {
     /// Hash checks alone show no client at the replica that has forwarded them.
     fn note_forwarded(&mut self, from: NodeId, has_client: bool, context: &mut Context<'_>) {
         if context.world == WorldId::DIRECTORY {
-            context.shard.directory_batches.on_forwarded(from);
+            context.shard.common().directory_batches.on_forwarded(from);
         }
         let now = context.now();
         self.turns.want_inputs_moved(now);

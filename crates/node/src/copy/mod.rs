@@ -21,7 +21,7 @@ pub(crate) mod removed_copies;
 pub(crate) mod scale;
 mod seat;
 pub(crate) mod service;
-mod short_turn;
+pub(crate) mod short_turn;
 mod sleep;
 pub(crate) mod spread;
 mod trimming;

@@ -54,7 +54,11 @@ impl WorldCopy {
         }
         let is_played = self.is_played(world, &context.host);
         let bytes = directory::move_cost(self.moves.listed_weight());
-        let may_begin = context.shard.rebuilds.request(world, bytes, is_played);
+        let may_begin = context
+            .shard
+            .common()
+            .rebuilds
+            .request(world, bytes, is_played);
         self.rebuild.step = match may_begin {
             true => Step::Running(context.now()),
             false => Step::Waiting,
@@ -73,7 +77,7 @@ impl WorldCopy {
             _ if self.group.primary().is_none() => Step::None,
             Step::Waiting | Step::Running(_) | Step::Overdue => Step::Overdue,
         };
-        context.shard.rebuilds.remove(context.world);
+        context.shard.common().rebuilds.remove(context.world);
         if std::mem::replace(&mut self.rebuild.step, next) != next {
             context.again();
         }
@@ -96,7 +100,7 @@ impl WorldCopy {
     ) -> LogIndex {
         if is_serving {
             let now = context.now();
-            (context.shard.replay_share).observe(self.delivery.behind_since(), now);
+            (context.shard.common().replay_share).observe(self.delivery.behind_since(), now);
             return through;
         }
         let is_new = self.rebuild.is_under_way() || self.moves.is_arriving(context.config().node);

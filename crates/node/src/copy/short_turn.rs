@@ -16,6 +16,7 @@ use super::WorldCopy;
 use super::phase::Phase;
 use crate::host::activity::LastCount;
 use crate::host::context::Context;
+use crate::host::requests::HostRequest;
 
 /// How long a review may follow a short turn by, and how long while the node is batching.
 const REVIEW_DELAY: Duration = Duration::from_millis(5);
@@ -34,6 +35,17 @@ pub(super) struct Turns {
     last_count: LastCount,
     /// How much was committed at the end of the last turn.
     counted: Option<LogIndex>,
+}
+
+/// How a turn has left a copy.
+#[derive(Clone, Copy)]
+pub(crate) struct TurnEnd {
+    pub is_review: bool,
+    pub alarm: Option<Moment>,
+    pub awaits_flush: bool,
+    pub is_played_sleeper: bool,
+    /// Whether it is steady and played, so that a worker may take its routine events and turns.
+    pub suits_a_worker: bool,
 }
 
 impl Turns {
@@ -59,8 +71,7 @@ impl Turns {
 
 impl WorldCopy {
     /// `is_routine` says that nothing but routine events and alarms have happened since the last turn.
-    /// Returns whether the turn was a review.
-    pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) -> bool {
+    pub(crate) fn take_turn(&mut self, is_routine: bool, context: &mut Context<'_>) -> TurnEnd {
         let is_review = !(is_routine && self.take_short_turn(context));
         if is_review {
             // A copy that takes no part moves no inputs, and must not be woken to do so for ever.
@@ -86,8 +97,17 @@ impl WorldCopy {
         let messages = self.delivery.progress().outside.news();
         (context.shard.activity).count(entries, messages, &mut self.turns.last_count);
         let is_played = self.is_played(context.world, &context.host);
-        (context.shard.news).end_turn(context.world, is_review, is_played);
-        is_review
+        context.request(HostRequest::EndTurn {
+            is_review,
+            is_played,
+        });
+        TurnEnd {
+            is_review,
+            alarm: context.alarm,
+            awaits_flush: self.awaits_flush(),
+            is_played_sleeper: is_played && self.sleeps_soundly(),
+            suits_a_worker: is_played && matches!(self.turns.phase, Some(Phase::Steady(_))),
+        }
     }
 
     /// Returns whether that is enough.

@@ -159,7 +159,7 @@ impl Sleep {
     }
 
     fn set_bytes(&mut self, bytes: u64, context: &mut Context<'_>) {
-        let sleepers = &mut context.shard.sleepers;
+        let sleepers = &mut context.shard.common().sleepers;
         sleepers.remove(&(self.bytes, context.world));
         // Smaller ones fit in the room that a cap leaves.
         sleepers.extend((bytes > LEAST_CAP_BYTES).then_some((bytes, context.world)));
@@ -552,8 +552,9 @@ fn is_within(span: Duration, due: Timestamp, context: &mut Context<'_>) -> bool 
 
 /// When a copy may wake for upkeep that all of the node's copies may have at once.
 fn next_turn_to_wake(context: &mut Context<'_>) -> Moment {
-    let turn = context.shard.next_wake_at.max(context.now());
-    context.shard.next_wake_at = turn + UPKEEP_WAKE_GAP;
+    let mut common = context.shard.common();
+    let turn = common.next_wake_at.max(context.now());
+    common.next_wake_at = turn + UPKEEP_WAKE_GAP;
     turn
 }
 

@@ -28,9 +28,10 @@ impl WorldCopy {
             return;
         }
         let (at, entries) = *self.trimming.booking.get_or_insert_with(|| {
-            let at = context.shard.next_trim_at.max(context.now());
+            let mut common = context.shard.common();
+            let at = common.next_trim_at.max(context.now());
             let pause = TRIM_PAUSE * wanted as u32 / TRIM_ENTRIES as u32;
-            context.shard.next_trim_at = at + pause.max(LEAST_TRIM_PAUSE);
+            common.next_trim_at = at + pause.max(LEAST_TRIM_PAUSE);
             (at, wanted)
         });
         let through = LogIndex(base.0 + entries.min(wanted));

@@ -40,6 +40,20 @@ impl Activity {
         self.is_batching
     }
 
+    /// Begins a worker's own count.
+    pub(super) fn follow(&mut self, node: &Self) {
+        *self = Self {
+            world_parts: 0,
+            entries: 0,
+            ..*node
+        };
+    }
+
+    pub(super) fn join(&mut self, worker: &Self) {
+        self.world_parts += worker.world_parts;
+        self.entries += worker.entries;
+    }
+
     /// Counts a world's new entries. `messages` is how many it has ever sent and received.
     pub(crate) fn count(&mut self, entries: u64, messages: u64, last: &mut LastCount) {
         if entries > 0 {

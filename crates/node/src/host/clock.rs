@@ -46,7 +46,7 @@ pub(crate) struct Calendars {
     pub has_waited: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct WorldClock {
     /// The last reading, and when it was taken.
     last: Guarded<Option<(Timestamp, Moment)>>,

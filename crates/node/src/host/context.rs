@@ -15,11 +15,10 @@ use reprise_types::membership::{Configuration, EntryId, Succession, VoterId};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_wal::{Folder, Owner, RecordBody};
 
-use crate::host::Host;
 use crate::host::clock::{Calendars, WorldClock};
 use crate::host::directory_news::Subject;
 use crate::host::requests::{HostRequest, HostView};
-use crate::host::shard::{ShardState, own_input};
+use crate::host::shard::{ShardState, WorldState, own_input};
 use crate::limits::{MAX_FULL_DISK_BACKLOG_BYTES, MAX_REST, MAX_UNFLUSHED_BYTES};
 use crate::peers::InFlightKey;
 use crate::peers::calendar::Reading;
@@ -31,6 +30,7 @@ pub(crate) struct Context<'a> {
     pub configuration: Configuration,
     pub host: HostView<'a>,
     pub shard: &'a mut ShardState,
+    state: &'a mut WorldState,
     pub effects: &'a mut Vec<Effect>,
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
@@ -53,16 +53,18 @@ impl<'a> Context<'a> {
     pub(crate) fn new(
         world: WorldId,
         configuration: Configuration,
-        host: &'a mut Host,
+        host: HostView<'a>,
         shard: &'a mut ShardState,
+        state: &'a mut WorldState,
         clocks: Now,
         effects: &'a mut Vec<Effect>,
     ) -> Self {
         Self {
             world,
             configuration,
-            host: HostView::of(host),
+            host,
             shard,
+            state,
             effects,
             clocks,
             alarm: None,
@@ -136,7 +138,31 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn world_clock(&mut self) -> &mut WorldClock {
-        self.shard.world_clocks.entry(self.world).or_default()
+        &mut self.state.clock
+    }
+
+    /// What the world's clock reads if no calendar steers it.
+    pub(crate) fn unsteered_time(&self) -> Timestamp {
+        self.state.clock.unsteered(self.now())
+    }
+
+    /// Reserves room for the copy's rows, and says whether there was any. If not, it gets a turn when there may be.
+    pub(crate) fn reserve_memory(&mut self, bytes: u64) -> bool {
+        // A copy that loads is not steady, so its next turn is not a worker's.
+        let answer = self.host.reserve_memory(self.world, bytes);
+        if answer.is_none() {
+            self.again();
+        }
+        answer == Some(true)
+    }
+
+    /// How often the world has lost spooled entries since an earlier turn asked.
+    pub(crate) fn take_spool_losses(&mut self) -> u64 {
+        let losses = self.host.spools.losses.get(&self.world).copied();
+        if losses.is_some() {
+            self.request(HostRequest::ForgetSpoolLosses);
+        }
+        losses.unwrap_or(0)
     }
 
     /// The time that an entry would be given now.
@@ -227,29 +253,30 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn send(&mut self, peer: NodeId, message: Message) {
-        self.host
-            .send(peer, Body::World(self.world, message), self.effects);
+        self.request(HostRequest::Send(
+            peer,
+            None,
+            Body::World(self.world, message),
+        ));
     }
 
     /// States [news](crate::host::directory_news) that the agreed directory lacks. Each review must do so again.
     pub(crate) fn tell_directory(&mut self, subject: Subject, call: Invocation) {
-        self.shard.news.state(self.world, subject, call);
+        self.request(HostRequest::TellDirectory(subject, call));
     }
 
     /// Sends to a node's copy of another world. The node may be this one.
     pub(crate) fn send_to_world(&mut self, node: NodeId, world: WorldId, message: Message) {
         match node == self.config().node {
             true => self.shard.local_messages.push((world, message)),
-            false => self
-                .host
-                .send(node, Body::World(world, message), self.effects),
+            false => self.request(HostRequest::Send(node, None, Body::World(world, message))),
         }
     }
 
     /// Sends what may be asked for again before it has come.
     pub(crate) fn send_keyed(&mut self, peer: NodeId, key: InFlightKey, message: Message) {
-        let (body, now) = (Body::World(self.world, message), self.now());
-        self.host.send_keyed(peer, key, body, now, self.effects);
+        let body = Body::World(self.world, message);
+        self.request(HostRequest::Send(peer, Some(key), body));
     }
 
     /// Whether that is large, and still on its way.
@@ -294,10 +321,14 @@ impl<'a> Context<'a> {
     /// For the directory's copy: sends the [batches](super::directory_batches) that are due, and asks for a turn for the rest.
     pub(crate) fn send_directory_batches(&mut self) {
         let (tuning, now) = (&self.host.process.config.tuning, self.clocks.steady);
-        if let Some(due_at) = self.shard.directory_batches.review(tuning, now) {
+        let mut common = self.shard.common();
+        let due_at = common.directory_batches.review(tuning, now);
+        let released = common.directory_batches.take_released();
+        drop(common);
+        if let Some(due_at) = due_at {
             self.wake_at(due_at);
         }
-        for (node, message) in self.shard.directory_batches.take_released() {
+        for (node, message) in released {
             self.send_replication(node, message);
         }
     }
@@ -309,7 +340,7 @@ impl<'a> Context<'a> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Pending<T> {
         let (pending, promise) = Pending::new(self.world);
-        let counted = self.shard.jobs.entry(self.world).or_default().clone();
+        let counted = self.state.jobs.get_or_insert_default().clone();
         self.effects
             .push(Effect::vital_job(self.world, name, move || {
                 let result = work();
@@ -320,7 +351,7 @@ impl<'a> Context<'a> {
     }
 
     pub(crate) fn has_jobs(&self) -> bool {
-        let counted = self.shard.jobs.get(&self.world);
+        let counted = self.state.jobs.as_ref();
         counted.is_some_and(|counted| Arc::strong_count(counted) > 1)
     }
 
@@ -382,12 +413,15 @@ impl reprise_replication::Host for Context<'_> {
         }
         let (tuning, now) = (&self.host.process.config.tuning, self.clocks.steady);
         let to = (node, self.configuration.names(node));
-        self.shard.directory_batches.add(to, message, tuning, now);
+        self.shard
+            .common()
+            .directory_batches
+            .add(to, message, tuning, now);
         self.send_directory_batches();
     }
 
     fn send_item(&mut self, node: NodeId, item: Item) {
-        self.host.send_item(node, self.world, item, self.effects);
+        self.request(HostRequest::SendItem(node, item));
     }
 
     fn is_sending(&self, node: NodeId, epoch: Epoch, after: LogIndex) -> bool {

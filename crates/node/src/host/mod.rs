@@ -1,7 +1,7 @@
 //! What surrounds a copy, and the [`Context`](context::Context) through which it reaches that.
 //!
 //! The [`Host`] is the node's state. A copy can only read it, and make [requests] of it.
-//! The [`ShardState`](shard::ShardState) belongs to the copies of one replicator, which change it as they like.
+//! The [`ShardState`](shard::ShardState) belongs to the copies, which change it as they like.
 
 pub(crate) mod abandonments;
 pub(crate) mod activity;
@@ -86,6 +86,9 @@ pub(crate) struct Host {
     pub receivers: BTreeMap<WorldId, Moment>,
     pub directory_reads: directory_reads::DirectoryReads,
     pub freezes: freezes::Freezes,
+    pub news: directory_news::NewsQueue,
+    /// The directory's own, as its copy last left it.
+    pub directory_clock: clock::WorldClock,
 }
 
 /// How much memory the node has left, and when to measure that again.
@@ -140,6 +143,8 @@ impl Host {
             receivers: BTreeMap::new(),
             directory_reads: Default::default(),
             freezes: Default::default(),
+            news: Default::default(),
+            directory_clock: Default::default(),
         }
     }
 

@@ -27,6 +27,10 @@ impl<Key: Copy + Ord, Value> RoundRobin<Key, Value> {
         self.items.remove(&key)
     }
 
+    pub(crate) fn contains(&self, key: Key) -> bool {
+        self.items.contains_key(&key)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.items.is_empty()
     }

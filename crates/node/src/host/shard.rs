@@ -1,9 +1,9 @@
-//! The state that belongs to one shard: to one replicator and its copies, and to no other part of the node.
+//! What copies change as they like. The replicator has one [`ShardState`], and each of its workers a fork of it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::Process;
 use reprise_types::input::{Action, Input, Keyed, Origin};
@@ -13,7 +13,6 @@ use crate::host::activity::Activity;
 use crate::host::check_turns::CheckTurns;
 use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
-use crate::host::directory_news::NewsQueue;
 use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::replay_share::ReplayShare;
 use crate::host::writes::Writes;
@@ -22,43 +21,77 @@ use crate::peers::message::Message;
 pub(crate) struct ShardState {
     pub writes: Writes,
     pub activity: Activity,
-    pub news: NewsQueue,
+    pub random: ChaCha12Rng,
+    /// From one copy to another, which has it before the next turn.
+    pub(super) local_messages: Vec<(WorldId, Message)>,
+    common: Arc<Mutex<Common>>,
+}
+
+/// How the node paces its copies' upkeep. Workers take their places in it in any order, so no promise may rest on one.
+pub(crate) struct Common {
     pub rebuilds: RebuildQueue,
     pub replay_share: ReplayShare,
     pub directory_batches: DirectoryBatches,
-    pub random: ChaCha12Rng,
     /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
     /// When the next sleeping copy may wake for its upkeep.
     pub next_wake_at: Moment,
     pub check_turns: CheckTurns,
-    pub world_clocks: BTreeMap<WorldId, WorldClock>,
     /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
     pub sleepers: BTreeSet<(u64, WorldId)>,
-    /// From one copy to another, which has it before the next turn.
-    pub(super) local_messages: Vec<(WorldId, Message)>,
-    /// Held by each of a world's jobs while it works, so that they can be counted.
-    pub(super) jobs: BTreeMap<WorldId, Arc<()>>,
+}
+
+/// What every part of one copy can reach. It lasts until the world is deleted, though the copy is made again.
+#[derive(Default)]
+pub(crate) struct WorldState {
+    pub clock: WorldClock,
+    /// Held by each of the world's jobs while it works, so that they can be counted.
+    pub(super) jobs: Option<Arc<()>>,
 }
 
 impl ShardState {
     pub(crate) fn new(random: ChaCha12Rng, now: Moment) -> Self {
-        Self {
-            writes: Writes::default(),
-            activity: Activity::default(),
-            news: NewsQueue::default(),
+        let common = Common {
             replay_share: ReplayShare::default(),
             rebuilds: RebuildQueue::default(),
             directory_batches: DirectoryBatches::default(),
-            random,
             next_trim_at: now,
             next_wake_at: now,
             check_turns: CheckTurns::new(now),
-            world_clocks: BTreeMap::new(),
             sleepers: BTreeSet::new(),
+        };
+        Self::with(Arc::new(Mutex::new(common)), random)
+    }
+
+    fn with(common: Arc<Mutex<Common>>, random: ChaCha12Rng) -> Self {
+        Self {
+            writes: Writes::default(),
+            activity: Activity::default(),
+            random,
             local_messages: Vec::new(),
-            jobs: BTreeMap::new(),
+            common,
         }
+    }
+
+    /// A worker's. It must [`follow`](Self::follow) this before each use, and be [`join`](Self::join)ed after it.
+    pub(crate) fn fork(&mut self) -> Self {
+        Self::with(self.common.clone(), ChaCha12Rng::from_rng(&mut self.random))
+    }
+
+    pub(crate) fn follow(&mut self, original: &Self) {
+        self.writes.follow(&original.writes);
+        self.activity.follow(&original.activity);
+    }
+
+    pub(crate) fn join(&mut self, fork: &mut Self) {
+        self.writes.join(&mut fork.writes);
+        self.activity.join(&fork.activity);
+        self.local_messages.append(&mut fork.local_messages);
+    }
+
+    pub(crate) fn common(&self) -> MutexGuard<'_, Common> {
+        // A worker's panic ends the process.
+        self.common.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn review_activity(&mut self, process: &Process, now: Moment) {
@@ -76,13 +109,6 @@ impl ShardState {
 
     pub(crate) fn has_local_messages(&self) -> bool {
         !self.local_messages.is_empty()
-    }
-
-    /// Drops what is kept here for a world whose copy has gone.
-    pub(crate) fn forget(&mut self, world: WorldId) {
-        self.jobs.remove(&world);
-        self.rebuilds.remove(world);
-        self.world_clocks.remove(&world);
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reprise_actor::Effect;
 use reprise_replication::Logged;
+use reprise_types::probe::planted;
 use reprise_types::{Moment, WorldId};
 use reprise_wal::{Record, RecordBody};
 
@@ -14,6 +15,7 @@ pub(crate) struct Writes {
     records: Vec<Record>,
     record_bytes: usize,
     issued: u64,
+    flushed: u64,
     /// When each unflushed write was issued, its size, and one of the worlds that it is for.
     unflushed: VecDeque<(Moment, usize, WorldId)>,
     unflushed_bytes: usize,
@@ -31,6 +33,29 @@ impl Writes {
         }
         self.records.push(Record { world, body });
         self.issued + 1
+    }
+
+    /// Lets a worker gather records for the node's next write.
+    pub(super) fn follow(&mut self, node: &Self) {
+        debug_assert!(self.records.is_empty() && self.express_entries.is_empty());
+        (self.issued, self.flushed) = (node.issued, node.flushed);
+        self.unflushed_bytes = node.unflushed_bytes();
+        if planted("worker-takes-issued-for-flushed") {
+            self.flushed = node.issued;
+        }
+    }
+
+    /// Takes what a worker has gathered. A world's records keep their order, since one worker has it.
+    pub(super) fn join(&mut self, worker: &mut Self) {
+        assert_eq!(worker.issued, self.issued, "no write is issued meanwhile");
+        self.records.append(&mut worker.records);
+        self.record_bytes += std::mem::take(&mut worker.record_bytes);
+        self.express_entries.append(&mut worker.express_entries);
+    }
+
+    /// The size of the entries that wait for the next write.
+    pub(crate) fn unissued_bytes(&self) -> usize {
+        self.record_bytes
     }
 
     /// Keeps these until their write, which is the next, is durable.
@@ -71,7 +96,8 @@ impl Writes {
     pub(crate) fn on_flushed(&mut self, write: u64, now: Moment) {
         (self.last_flush_time, self.last_flush_at) = (self.wait(now), now);
 
-        while self.flushed() < write {
+        while self.flushed < write {
+            self.flushed += 1;
             let (_, bytes, _) = self
                 .unflushed
                 .pop_front()
@@ -82,7 +108,7 @@ impl Writes {
 
     /// The last write that is durable.
     pub(crate) fn flushed(&self) -> u64 {
-        self.issued - self.unflushed.len() as u64
+        self.flushed
     }
 
     pub(crate) fn unflushed_bytes(&self) -> usize {

@@ -248,6 +248,12 @@ impl Peers {
         })
     }
 
+    /// Whether it is from the process that the link knows, and no message before it has been lost.
+    pub(crate) fn is_next(&self, envelope: &Envelope) -> bool {
+        let link = self.links.get(&envelope.from);
+        link.is_some_and(|it| it.boot == Some(envelope.boot) && it.received == envelope.previous)
+    }
+
     pub(crate) fn founding(&self) -> Option<FoundingId> {
         self.founding
     }

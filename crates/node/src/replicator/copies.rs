@@ -3,28 +3,44 @@
 //! A row must be folded into its copy before anything reads or changes that copy. This file is the only way to a copy,
 //! and makes sure of that by ownership: a row that has been used *holds its copy*, and gives it up only by folding.
 //! A row is void once its copy has been changed, so one that was lent for a change is made afresh before its next use.
+//!
+//! The copies are divided into one [`Partition`] for each [worker](super::workers).
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::{Index, RangeBounds};
 
 use reprise_types::WorldId;
 use reprise_types::probe::planted;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::copy::WorldCopy;
 use crate::copy::express::CopyRow;
+use crate::host::shard::WorldState;
 
-#[derive(Default)]
 pub(super) struct Copies {
-    /// A place is empty while the world's row holds the copy.
-    places: BTreeMap<WorldId, Place>,
+    worlds: BTreeSet<WorldId>,
+    partitions: Vec<Partition>,
+    /// The worlds for which a worker has mail that it has yet to open. Nothing else may change their copies.
+    pub(super) with_mail: FxHashSet<WorldId>,
+}
+
+/// Its alignment keeps two threads off one cache line.
+#[derive(Default)]
+#[repr(align(128))]
+pub(super) struct Partition {
+    places: FxHashMap<WorldId, Place>,
     rows: RefCell<Rows>,
     /// The worlds whose copies may have changed since their rows were made. It may have repeats.
     lent: Vec<WorldId>,
 }
 
-type Place = OnceCell<Box<WorldCopy>>;
+struct Place {
+    /// It is empty while the world's row holds the copy.
+    copy: OnceCell<Box<WorldCopy>>,
+    state: WorldState,
+}
+
 type Rows = FxHashMap<WorldId, Slot>;
 
 struct Slot {
@@ -33,40 +49,71 @@ struct Slot {
     unfolded: Option<Box<WorldCopy>>,
 }
 
-fn folded<'a>(world: WorldId, place: &'a Place, rows: &RefCell<Rows>) -> &'a WorldCopy {
-    place.get_or_init(|| {
-        let mut rows = rows.borrow_mut();
-        let slot = rows.get_mut(&world).expect("a row holds the copy");
-        let mut copy = slot.unfolded.take().expect("a row holds the copy");
-        copy.fold(&mut slot.row);
-        copy
-    })
-}
+impl Place {
+    fn folded(&self, world: WorldId, rows: &RefCell<Rows>) -> &WorldCopy {
+        self.copy.get_or_init(|| {
+            let mut rows = rows.borrow_mut();
+            let slot = rows.get_mut(&world).expect("a row holds the copy");
+            let mut copy = slot.unfolded.take().expect("a row holds the copy");
+            copy.fold(&mut slot.row);
+            copy
+        })
+    }
 
-fn folded_mut<'a>(world: WorldId, place: &'a mut Place, rows: &RefCell<Rows>) -> &'a mut WorldCopy {
-    folded(world, place, rows);
-    place.get_mut().expect("it has just been folded")
+    fn lend(&mut self, world: WorldId, rows: &RefCell<Rows>) -> (&mut WorldCopy, &mut WorldState) {
+        self.folded(world, rows);
+        let copy = self.copy.get_mut().expect("it has just been folded");
+        (copy, &mut self.state)
+    }
 }
 
 impl Copies {
+    pub(super) fn new(workers: usize) -> Self {
+        Self {
+            worlds: BTreeSet::new(),
+            partitions: (0..workers).map(|_| Partition::default()).collect(),
+            with_mail: FxHashSet::default(),
+        }
+    }
+
+    /// Ids are scattered first, so that no pattern in placement or in play gives one worker all the busy worlds.
+    pub(super) fn worker_of(&self, world: WorldId) -> usize {
+        let scattered = world.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        ((scattered * self.partitions.len() as u64) >> 32) as usize
+    }
+
+    /// The partition in which to change this world's copy.
+    pub(super) fn partition_mut(&mut self, world: WorldId) -> &mut Partition {
+        debug_assert!(
+            !self.with_mail.contains(&world),
+            "an event has overtaken a worker's mail"
+        );
+        let worker = self.worker_of(world);
+        &mut self.partitions[worker]
+    }
+
+    /// In the order of the workers.
+    pub(super) fn partitions_mut(&mut self) -> &mut [Partition] {
+        debug_assert!(
+            self.with_mail.is_empty(),
+            "an event has overtaken a worker's mail"
+        );
+        &mut self.partitions
+    }
+
     pub(super) fn get(&self, world: &WorldId) -> Option<&WorldCopy> {
-        Some(folded(*world, self.places.get(world)?, &self.rows))
+        self.partitions[self.worker_of(*world)].get(*world)
     }
 
     pub(super) fn get_mut(&mut self, world: &WorldId) -> Option<&mut WorldCopy> {
-        let place = self.places.get_mut(world)?;
-        if self.lent.last() != Some(world) {
-            self.lent.push(*world);
-        }
-        Some(folded_mut(*world, place, &self.rows))
+        Some(self.partition_mut(*world).lend(*world)?.0)
     }
 
     pub(super) fn range(
         &self,
         worlds: impl RangeBounds<WorldId>,
     ) -> impl Iterator<Item = (&WorldId, &WorldCopy)> {
-        let places = self.places.range(worlds);
-        places.map(|(world, place)| (world, folded(*world, place, &self.rows)))
+        self.worlds.range(worlds).map(|world| (world, &self[world]))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&WorldId, &WorldCopy)> {
@@ -77,42 +124,73 @@ impl Copies {
         self.iter().map(|it| it.1)
     }
 
+    /// In no particular order.
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&WorldId, &mut WorldCopy)> {
-        self.lent.extend(self.rows.get_mut().keys());
-        let (places, rows) = (self.places.iter_mut(), &self.rows);
-        places.map(move |(world, place)| (world, folded_mut(*world, place, rows)))
+        self.partitions_mut().iter_mut().flat_map(|partition| {
+            partition.lent.extend(partition.rows.get_mut().keys());
+            let (places, rows) = (partition.places.iter_mut(), &partition.rows);
+            places.map(move |(world, place)| (world, place.lend(*world, rows).0))
+        })
     }
 
     pub(super) fn values_mut(&mut self) -> impl Iterator<Item = &mut WorldCopy> {
         self.iter_mut().map(|it| it.1)
     }
 
-    /// The worlds that have copies, with no way to those.
-    pub(super) fn worlds(&self) -> &BTreeMap<WorldId, impl Sized + use<>> {
-        &self.places
+    /// The worlds that have copies.
+    pub(super) fn worlds(&self) -> &BTreeSet<WorldId> {
+        &self.worlds
     }
 
     pub(super) fn keys(&self) -> impl Iterator<Item = &WorldId> {
-        self.places.keys()
+        self.worlds.iter()
     }
 
     pub(super) fn contains_key(&self, world: &WorldId) -> bool {
-        self.places.contains_key(world)
+        self.worlds.contains(world)
     }
 
     pub(super) fn len(&self) -> usize {
-        self.places.len()
+        self.worlds.len()
     }
 
-    pub(super) fn insert(&mut self, world: WorldId, copy: Box<WorldCopy>) {
-        let earlier = self.places.insert(world, copy.into());
-        assert!(earlier.is_none(), "a node has one copy of a world");
+    pub(super) fn insert(&mut self, world: WorldId, copy: Box<WorldCopy>, state: WorldState) {
+        assert!(self.worlds.insert(world), "a node has one copy of a world");
+        let copy = copy.into();
+        (self.partition_mut(world).places).insert(world, Place { copy, state });
     }
 
     pub(super) fn remove(&mut self, world: &WorldId) -> Option<Box<WorldCopy>> {
         self.get(world)?;
-        self.rows.get_mut().remove(world);
-        self.places.remove(world)?.into_inner()
+        self.worlds.remove(world);
+        let partition = self.partition_mut(*world);
+        partition.rows.get_mut().remove(world);
+        partition.places.remove(world)?.copy.into_inner()
+    }
+
+    /// For a planted bug: takes every copy back without what its row has done.
+    pub(super) fn skip_folds(&mut self) {
+        for Partition { places, rows, .. } in &mut self.partitions {
+            for (world, slot) in rows.get_mut().drain() {
+                if let Some((place, copy)) = places.get_mut(&world).zip(slot.unfolded) {
+                    place.copy = copy.into();
+                }
+            }
+        }
+    }
+}
+
+impl Partition {
+    pub(super) fn get(&self, world: WorldId) -> Option<&WorldCopy> {
+        Some(self.places.get(&world)?.folded(world, &self.rows))
+    }
+
+    pub(super) fn lend(&mut self, world: WorldId) -> Option<(&mut WorldCopy, &mut WorldState)> {
+        let place = self.places.get_mut(&world)?;
+        if self.lent.last() != Some(&world) {
+            self.lent.push(world);
+        }
+        Some(place.lend(world, &self.rows))
     }
 
     /// The world's row, if it cruises. The copy cannot be reached again but by a fold.
@@ -120,7 +198,7 @@ impl Copies {
         self.renew_rows();
         let slot = self.rows.get_mut().get_mut(&world)?;
         if slot.unfolded.is_none() {
-            slot.unfolded = self.places.get_mut(&world).and_then(OnceCell::take);
+            slot.unfolded = self.places.get_mut(&world).and_then(|it| it.copy.take());
         }
         Some(&mut slot.row)
     }
@@ -128,7 +206,7 @@ impl Copies {
     /// Replaces the rows of the copies that have been lent. It costs least while those are still in the cache.
     pub(super) fn renew_rows(&mut self) {
         while let Some(world) = self.lent.pop() {
-            let (row, unfolded) = (self.get(&world).and_then(WorldCopy::row), None);
+            let (row, unfolded) = (self.get(world).and_then(WorldCopy::row), None);
             let rows = self.rows.get_mut();
             let earlier = match row {
                 Some(row) => rows.insert(world, Slot { row, unfolded }),
@@ -141,13 +219,6 @@ impl Copies {
             {
                 slot.row.inherit(earlier.row);
             }
-        }
-    }
-
-    /// For a planted bug: takes every copy back without what its row has done.
-    pub(super) fn skip_folds(&mut self) {
-        for (world, slot) in self.rows.get_mut().drain() {
-            (self.places).extend(slot.unfolded.map(|copy| (world, copy.into())));
         }
     }
 }

@@ -62,6 +62,7 @@ impl Replicator {
     }
 
     fn obey_fleet(&mut self, effect: FleetEffect, now: Now, effects: &mut Vec<Effect>) {
+        self.open_mail(now, effects);
         match effect {
             FleetEffect::Wake(world) => self.wake(world, false),
             FleetEffect::WakeAll => self.wake_all(),

@@ -63,7 +63,7 @@ impl Replicator {
     }
 
     fn largest_sleeper_bytes(&mut self) -> u64 {
-        let sleepers = &mut self.shard.sleepers;
+        let sleepers = &mut self.shard.common().sleepers;
         let is_current = |&(bytes, world): &(u64, WorldId)| {
             self.copies.get(&world).and_then(|it| it.sleeping_bytes()) == Some(bytes)
         };

@@ -12,8 +12,10 @@ use crate::fleet::rivals::was_never_alone;
 use crate::host::Host;
 use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL, PEER_SPACING_DIVISOR};
 use crate::outside::relay;
+use crate::peers::frame::Frame;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
+use crate::replicator::dispatch::Mail;
 
 /// The calls to retired nodes.
 #[derive(Default)]
@@ -215,6 +217,9 @@ impl Replicator {
     }
 
     pub(crate) fn on_envelope(&mut self, envelope: Envelope, now: Now, effects: &mut Vec<Effect>) {
+        if !self.may_overtake_mail(&envelope) {
+            self.open_mail(now, effects);
+        }
         let ours = self.host.peers.founding();
         if let Body::Ping(ping) = &envelope.body
             && ours.is_some()
@@ -266,13 +271,24 @@ impl Replicator {
         }
     }
 
+    /// Whether it leaves its link and every other world's copy as they are. Mail is answered on the link that it came by,
+    /// and must have been counted before its sender is forgotten or fenced.
+    fn may_overtake_mail(&self, envelope: &Envelope) -> bool {
+        let is_routine = match &envelope.body {
+            Body::World(..) | Body::Frame(_) => true,
+            Body::Ping(ping) => ping.lost.is_empty() && !ping.health.has_rival,
+            _ => false,
+        };
+        is_routine && (self.host.peers.is_next(envelope) || planted("mail-outlives-its-process"))
+    }
+
     fn on_body(&mut self, from: NodeId, body: Body, now: Now, effects: &mut Vec<Effect>) {
         match body {
             Body::World(world, message) => {
                 if let Some((from, message)) =
                     relay::unwrap((from, world), message, &mut self.host, effects)
                 {
-                    self.deliver(from, world, message, now, effects);
+                    self.on_message(from, world, message, now, effects);
                 }
             }
             Body::AwaitStart(world) => self.on_start_awaited(world, from, now, effects),
@@ -298,8 +314,12 @@ impl Replicator {
                 }
             }
             Body::Note(note) => self.on_note(from, note, effects),
-            Body::Frame(frame) => self.on_frame(from, frame, now, effects),
-            Body::Part(_) => {}
+            Body::Frame(Frame { life, items }) if life.node == from => {
+                for (world, item) in items {
+                    self.post(world, Mail::Item(life, item), now, effects);
+                }
+            }
+            Body::Frame(_) | Body::Part(_) => {}
         }
     }
 
@@ -320,6 +340,30 @@ impl Replicator {
         self.host.peers.send(peer, addresses, effects);
     }
 
+    fn on_message(
+        &mut self,
+        from: NodeId,
+        world: WorldId,
+        mut message: Message,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        if message.is_routine() && self.workers.has(world) {
+            self.disown_growth(&mut message);
+            return self.post(world, Mail::Message(from, message), now, effects);
+        }
+        self.deliver(from, world, message, now, effects);
+    }
+
+    fn disown_growth(&self, message: &mut Message) {
+        if let Message::Replication(it) = message
+            && was_never_alone(self.directory_copy().configuration())
+        {
+            it.disown_growth();
+        }
+    }
+
+    /// Gives a message to its copy at once.
     pub(crate) fn deliver(
         &mut self,
         from: NodeId,
@@ -328,11 +372,8 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        if let Message::Replication(it) = &mut message
-            && was_never_alone(self.directory_copy().configuration())
-        {
-            it.disown_growth();
-        }
+        self.open_mail_before(world, now, effects);
+        self.disown_growth(&mut message);
         if let Message::Ending(ending, reach) = &message {
             self.host.deletions.answer(world, ending, *reach, effects);
         } else if let Message::Abandoning(answer) = message {
@@ -361,12 +402,13 @@ impl Replicator {
 
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
-        self.shard.directory_batches.on_lost_touch(peer);
+        self.shard.common().directory_batches.on_lost_touch(peer);
         self.wake_for_peer(peer);
     }
 
-    pub(super) fn prune_links(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        for peer in self.host.peers.prune(now) {
+    pub(super) fn prune_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        for peer in self.host.peers.prune(now.steady) {
+            self.open_mail(now, effects);
             self.report_link(peer, false, effects);
             self.forget_peer(peer);
             self.host.are_links_stale = true;

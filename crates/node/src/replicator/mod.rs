@@ -10,8 +10,8 @@ mod calendar;
 mod confinement;
 mod copies;
 mod disk_room;
+mod dispatch;
 mod ending;
-mod express;
 mod fleet_control;
 mod fullness;
 mod links;
@@ -26,6 +26,7 @@ mod starting;
 mod sweep;
 mod turn_queue;
 mod waking;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,7 +48,8 @@ use crate::fleet::losses::exit_if_lost;
 use crate::fleet::{FleetControl, FleetEvent};
 use crate::host::Host;
 use crate::host::context::Context;
-use crate::host::shard::ShardState;
+use crate::host::requests::HostView;
+use crate::host::shard::{ShardState, WorldState};
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 pub use crate::peers::message::leadership_claimed;
@@ -55,11 +57,14 @@ use crate::peers::message::{FleetRevision, Health, Message};
 use crate::replicator::alarms::Alarms;
 use crate::replicator::confinement::Reach;
 use crate::replicator::copies::Copies;
+use crate::replicator::dispatch::{Followup, Mail};
 use crate::replicator::links::{Calls, UnheardFounders};
 use crate::replicator::notes::Notes;
 use crate::replicator::partners::Partners;
 use crate::replicator::placement::Placement;
 use crate::replicator::starting::Creations;
+pub use crate::replicator::workers::Threads;
+use crate::replicator::workers::Workers;
 
 /// Replicates every world of one node.
 pub struct Replicator {
@@ -68,6 +73,9 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     copies: Copies,
+    workers: Workers,
+    /// It is empty between two uses, and is kept for its room.
+    followups: Vec<(WorldId, Followup)>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
@@ -122,6 +130,16 @@ impl Actor for Replicator {
 
     fn handle(&mut self, event: ReplicatorEvent, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
+        // These see for themselves whether they would overtake any.
+        if !matches!(
+            event,
+            ReplicatorEvent::Peer(_)
+                | ReplicatorEvent::PeerSending(_)
+                | ReplicatorEvent::Flushed { .. }
+                | ReplicatorEvent::Local(..)
+        ) {
+            self.open_mail(now, effects);
+        }
         match event {
             _ if self.notes.has_ended() => self.finish_note(&event, effects),
             ReplicatorEvent::Stop { expects_reboot } => self.stop(expects_reboot, now, effects),
@@ -174,9 +192,10 @@ impl Actor for Replicator {
         });
         self.review_stutter(now.steady);
         self.shard.review_activity(&self.host.process, now.steady);
-        self.prune_links(now.steady, effects);
+        self.prune_links(now, effects);
 
         self.ring_alarms(now);
+        self.run_workers(now, effects);
         self.with_fleet(now, effects, FleetControl::announce);
         self.take_turns(now, effects);
         if !self.host.has_rival {
@@ -231,7 +250,11 @@ impl Replicator {
         (recovered.lost.iter()).for_each(|&disk| process.lost_disks.note(disk));
         let lost = recovered.lost.iter().copied().collect();
         let peers = Peers::new(process.clone(), lost, now.steady);
+        let workers = usize::from(process.config.tuning.replicator_workers.max(1));
+        let mut shard = ShardState::new(random, now.steady);
         Self {
+            workers: Workers::new(workers, &mut shard),
+            followups: Vec::new(),
             placement: Placement::default(),
             partners: Partners::default(),
             creations: Creations::default(),
@@ -251,11 +274,11 @@ impl Replicator {
             settled_peers: None,
             readers: BTreeMap::new(),
             host: Host::new(process, peers, now),
-            shard: ShardState::new(random, now.steady),
+            shard,
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             active: BTreeSet::new(),
-            copies: Copies::default(),
+            copies: Copies::new(workers),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
             queue: Default::default(),
@@ -279,10 +302,33 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         match message {
+            ToReplicator::Propose(_)
+                if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
+            ToReplicator::Propose(_) | ToReplicator::Executed(_) | ToReplicator::Outside(_) => {
+                self.post(world, Mail::Local(message), now, effects);
+            }
+            message => self.on_request(world, message, now, effects),
+        }
+    }
+
+    /// Sees to a local message that is not routine.
+    fn on_request(
+        &mut self,
+        world: WorldId,
+        message: ToReplicator,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.open_mail_before(world, now, effects);
+        match message {
             ToReplicator::Listed(directory) => {
+                self.open_mail(now, effects);
                 self.on_listed(directory, now, effects);
             }
-            ToReplicator::Loss(ticket, loss) => self.on_loss(ticket, world, loss, now, effects),
+            ToReplicator::Loss(ticket, loss) => {
+                self.open_mail(now, effects);
+                self.on_loss(ticket, world, loss, now, effects);
+            }
             ToReplicator::Init { ticket, replace } => {
                 let event = FleetEvent::Init {
                     ticket,
@@ -318,22 +364,9 @@ impl Replicator {
             ToReplicator::Survey(ticket) => {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
             }
-            ToReplicator::Propose(_)
-                if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
-            message => {
-                self.wake(
-                    world,
-                    matches!(
-                        message,
-                        ToReplicator::Propose(_)
-                            | ToReplicator::Executed(_)
-                            | ToReplicator::Outside(_)
-                    ),
-                );
-                self.lend_turn(world, now, effects, |copy, context| {
-                    copy.on_local(message, context)
-                });
-            }
+            message => self.with_copy(world, now, effects, |copy, context| {
+                copy.on_local(message, context)
+            }),
         }
     }
 
@@ -393,7 +426,9 @@ impl Replicator {
         self.host.disk.on_flushed();
         self.shard.writes.on_flushed(write, now.steady);
         self.routine.extend(std::mem::take(&mut self.writing));
-        self.flush_rows(now, effects);
+        while let Some((world, logged)) = self.shard.writes.take_flushed_entries() {
+            self.post(world, Mail::Flushed(logged), now, effects);
+        }
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
@@ -441,12 +476,19 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        let (host, shard) = (&mut self.host, &mut self.shard);
-        let mut context = Context::new(world, log.configuration, host, shard, now, effects);
-        self.copies.insert(
+        let (host, shard) = (HostView::exclusive(&mut self.host), &mut self.shard);
+        let mut state = WorldState::default();
+        let mut context = Context::new(
             world,
-            Box::new(WorldCopy::new(log, lifecycle, &mut context)),
+            log.configuration,
+            host,
+            shard,
+            &mut state,
+            now,
+            effects,
         );
+        let copy = Box::new(WorldCopy::new(log, lifecycle, &mut context));
+        self.copies.insert(world, copy, state);
         self.placement.untold.insert(world);
         self.active.insert(world);
         self.partners.on_changed(world);
@@ -465,6 +507,10 @@ impl Replicator {
         debug_assert!(
             !self.shard.writes.has_unissued(),
             "a record has missed its poll's write"
+        );
+        debug_assert!(
+            self.workers.are_idle(),
+            "a worker's mail has missed its poll"
         );
         debug_assert!(
             !self.shard.has_local_messages(),

@@ -11,23 +11,23 @@ use crate::limits::{FLEET_NEWS_IN_FLIGHT, LEAST_NEWS_BATCH};
 
 impl Replicator {
     pub(super) fn send_news(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if self.shard.news.is_in_flight() && !self.directory_copy().has_batch_under_way() {
+        if self.host.news.is_in_flight() && !self.directory_copy().has_batch_under_way() {
             let stamp = self.directory_stamp();
-            self.shard.news.on_landed(stamp);
+            self.host.news.on_landed(stamp);
         }
         while self.close_news_at().is_some_and(|it| it <= now.steady) {
-            for world in self.shard.news.close_batch() {
+            for world in self.host.news.close_batch() {
                 self.wake(world, false);
             }
         }
         if self.send_news_at().is_none_or(|it| it > now.steady) {
             return;
         }
-        let (host, shard) = (&self.host, &mut self.shard);
+        let (host, shard) = (&mut self.host, &mut self.shard);
         let nodes = directory::nodes(host.directory.tables()).count().max(1);
         let most = (FLEET_NEWS_IN_FLIGHT / nodes).max(LEAST_NEWS_BATCH);
         let repeat_at = now.steady + host.process.config.tuning.input_retry;
-        let calls = shard.news.take_batch(most, now.steady, repeat_at);
+        let calls = host.news.take_batch(most, now.steady, repeat_at);
         let batch = calls.into_iter().map(|it| {
             own_input(
                 host.process.config.node,
@@ -48,12 +48,12 @@ impl Replicator {
     }
 
     fn send_news_at(&self) -> Option<Moment> {
-        (self.shard.news.next_batch_at()).filter(|_| self.directory_copy().primary().is_some())
+        (self.host.news.next_batch_at()).filter(|_| self.directory_copy().primary().is_some())
     }
 
     fn close_news_at(&self) -> Option<Moment> {
         let stamps = || (self.host.agreed_directory.stamp(), self.directory_stamp());
-        self.shard.news.next_close_at(stamps)
+        self.host.news.next_close_at(stamps)
     }
 
     /// The directory snapshot may be a moment behind the executor's report.

@@ -121,7 +121,7 @@ impl Replicator {
     /// The nodes that must act on what has just been agreed do not wait for their batch of the directory's log.
     fn release_batches(&mut self, agreed: &DirectorySnapshot) {
         if self.directory_copy().primary() != Some(self.host.process.config.node)
-            || !self.shard.directory_batches.is_in_use()
+            || !self.shard.common().directory_batches.is_in_use()
         {
             return;
         }
@@ -129,10 +129,17 @@ impl Replicator {
         let nodes = directory::concerned_nodes(old.tables(), agreed.tables());
         let freed = directory::names_only_in(old.tables(), agreed.tables());
         let taken = directory::names_only_in(agreed.tables(), old.tables());
-        let has_namesake = self.shard.directory_batches.on_names(freed, &taken);
+        let has_namesake = self
+            .shard
+            .common()
+            .directory_batches
+            .on_names(freed, &taken);
         let nodes = nodes.filter(|_| old.revision() == agreed.revision() && !has_namesake);
         let is_concerned = |node| nodes.as_ref().is_none_or(|it| it.contains(&node));
-        self.shard.directory_batches.on_agreed(is_concerned);
+        self.shard
+            .common()
+            .directory_batches
+            .on_agreed(is_concerned);
     }
 
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
@@ -270,7 +277,7 @@ impl Replicator {
         self.woken.remove(&world);
         self.writing.remove(&world);
         self.alarms.set(world, None);
-        self.shard.forget(world);
+        self.shard.common().rebuilds.remove(world);
         effects.push(Effect::ForgetWorld(world));
     }
 

@@ -1,6 +1,6 @@
 //! What happens to a whole node reaches its sleeping copies a few at a time, and only those that it concerns.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use reprise_types::{NodeId, WorldId};
 
@@ -33,11 +33,11 @@ impl Sweep {
         self.is_for_all || self.peers.iter().copied().any(has_to_do_with)
     }
 
-    pub(super) fn step<T>(&mut self, copies: &BTreeMap<WorldId, T>) -> Option<WorldId> {
+    pub(super) fn step(&mut self, copies: &BTreeSet<WorldId>) -> Option<WorldId> {
         loop {
             let (end, has_wrapped) = self.end?;
             match copies.range(self.next..).next() {
-                Some((&world, _)) if !has_wrapped || world < end => {
+                Some(&world) if !has_wrapped || world < end => {
                     self.next = WorldId(world.0 + 1);
                     return Some(world);
                 }
@@ -54,7 +54,7 @@ mod tests {
 
     #[test]
     fn each_copy_is_passed_once_after_the_last_event_and_the_pass_never_starts_again() {
-        let copies = BTreeMap::from([1, 2, 5, 7].map(|it| (WorldId(it), ())));
+        let copies = BTreeSet::from([1, 2, 5, 7].map(WorldId));
         let mut sweep = Sweep::default();
         sweep.on_event(Some(NodeId(1)));
         let first = [(); 2].map(|()| sweep.step(&copies).unwrap().0);

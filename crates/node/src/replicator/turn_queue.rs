@@ -8,6 +8,7 @@ use reprise_actor::{Effect, Tuning};
 use reprise_types::WorldId;
 use reprise_types::probe::planted;
 
+use crate::host::requests::HostRequest;
 use crate::host::round_robin::RoundRobin;
 
 /// A review costs about as much as this many short turns.
@@ -44,6 +45,10 @@ impl TurnQueue {
         self.0[lane as usize].insert(world, is_routine);
     }
 
+    pub(super) fn contains(&self, world: WorldId) -> bool {
+        self.0.iter().any(|it| it.contains(world))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.iter().all(RoundRobin::is_empty)
     }
@@ -66,7 +71,7 @@ pub(super) struct Share {
     turns: [usize; 3],
     /// What is left to send. Catching a peer up costs time for each byte.
     bytes: usize,
-    /// How many of the poll's effects have been counted.
+    /// How many of the poll's effects, or of a worker's requests, have been counted.
     counted: usize,
 }
 
@@ -84,13 +89,28 @@ impl Share {
         }
     }
 
+    /// The workers have two rounds between them, since they may have to run one after another. One has no more than one.
+    pub(super) fn of_worker(tuning: &Tuning, workers: usize) -> Self {
+        let round = Self::new(tuning, &[]);
+        let part = |whole: usize| (whole * 2).div_ceil(workers.max(2));
+        Self {
+            reviews: part(round.reviews),
+            bytes: part(round.bytes),
+            ..round
+        }
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.spent < self.reviews * REVIEW_COST && self.bytes > 0
+    }
+
     /// How many idle worlds may begin work in a round that has nothing else to do.
     pub(super) fn beginnings(&self) -> usize {
         self.reviews.div_ceil(BEGINNING_DIVISOR)
     }
 
     fn allows(&self, lane: Lane) -> bool {
-        let has_room = self.spent < self.reviews * REVIEW_COST && self.bytes > 0;
+        let has_room = self.has_room();
         let turns = self.turns[lane as usize];
         let is_reserved = turns < self.reviews.div_ceil(RESERVE_DIVISOR);
         match lane {
@@ -107,6 +127,14 @@ impl Share {
             if let Effect::SendPeer(_, bytes) = effect {
                 self.bytes = self.bytes.saturating_sub(bytes.len());
             }
+        }
+    }
+
+    /// The same for a worker, whose copies only ask to send.
+    pub(super) fn spend_on_worker(&mut self, is_review: bool, requests: &[(WorldId, HostRequest)]) {
+        self.spent += if is_review { REVIEW_COST } else { 1 };
+        for (_, request) in &requests[std::mem::replace(&mut self.counted, requests.len())..] {
+            self.bytes = self.bytes.saturating_sub(request.entry_bytes());
         }
     }
 }

@@ -5,10 +5,15 @@ use reprise_types::input::{Action, Invocation};
 use reprise_types::{NodeId, WorldId};
 
 use super::Replicator;
+use super::dispatch::{Dispatcher, Followup, Mail};
 use super::turn_queue::{Lane, Share};
 use crate::copy::WorldCopy;
+use crate::copy::short_turn::TurnEnd;
 use crate::host::context::Context;
+use crate::host::requests::HostView;
 use crate::host::shard::own_input;
+use crate::peers::message::Message;
+use reprise_types::probe::reached;
 
 /// A round looks at no more than this many copies for each that the sweep may wake.
 const LOOKS_PER_BEGINNING: usize = 16;
@@ -108,7 +113,10 @@ impl Replicator {
 
     pub(super) fn ring_alarms(&mut self, now: Now) {
         while let Some(world) = self.alarms.take_due(now.steady) {
-            self.enqueue(world, Lane::Beginning, true);
+            match self.workers.has(world) {
+                true => self.routine.push(world),
+                false => self.enqueue(world, Lane::Beginning, true),
+            }
         }
     }
 
@@ -136,14 +144,16 @@ impl Replicator {
             }
             let budget =
                 reprise_directory::move_budget(self.host.process.config.tuning.moves_per_node);
-            self.woken
-                .extend(std::iter::from_fn(|| self.shard.rebuilds.admit(budget)));
+            self.woken.extend(std::iter::from_fn(|| {
+                self.shard.common().rebuilds.admit(budget)
+            }));
             self.routine.dedup();
             while let Some(world) = self.routine.pop() {
                 self.enqueue(world, Lane::Continuing, true);
             }
             if self.woken.remove(&WorldId::DIRECTORY) {
-                self.give_turn(WorldId::DIRECTORY, false, now, effects);
+                let world = WorldId::DIRECTORY;
+                self.with_dispatcher(world, now, effects, |it| it.give_turn(world, false));
                 self.obey_directory(now, effects);
                 continue;
             }
@@ -157,7 +167,8 @@ impl Replicator {
             };
             // A copy may have gone while it waited.
             if self.copies.contains_key(&world) {
-                let is_review = self.give_turn(world, is_routine, now, effects);
+                let is_review =
+                    self.with_dispatcher(world, now, effects, |it| it.give_turn(world, is_routine));
                 share.spend(is_review, effects);
             }
             if !is_routine {
@@ -166,39 +177,21 @@ impl Replicator {
         }
     }
 
-    /// Returns whether it was a review.
-    fn give_turn(
-        &mut self,
-        world: WorldId,
-        is_routine: bool,
-        now: Now,
-        effects: &mut Vec<Effect>,
-    ) -> bool {
-        let advanced = self.lend_turn(world, now, effects, |copy, context| {
-            let is_review = copy.take_turn(is_routine, context);
-            let is_played_sleeper = copy.sleeps_soundly() && copy.is_played(world, &context.host);
-            (
-                is_review,
-                context.alarm,
-                copy.awaits_flush(),
-                is_played_sleeper,
-            )
-        });
-        let (is_review, alarm, awaits_flush, is_played_sleeper) =
-            advanced.expect("only copies are woken");
-        self.review_count = self.review_count.wrapping_add(is_review.into());
-        self.alarms.set(world, alarm);
-        match is_played_sleeper {
+    fn end_turn(&mut self, world: WorldId, end: TurnEnd, effects: &mut Vec<Effect>) {
+        self.review_count = self.review_count.wrapping_add(end.is_review.into());
+        self.alarms.set(world, end.alarm);
+        match end.is_played_sleeper {
             true => self.played_sleepers.insert(world),
             false => self.played_sleepers.remove(&world),
         };
-        if awaits_flush {
+        if end.awaits_flush {
             self.writing.insert(world);
         }
-        self.copies.renew_rows();
+        self.workers.set_has(world, end.suits_a_worker);
         self.announce_start(world, effects);
-        self.forget_if_deleted(world, effects);
-        is_review
+        if !end.suits_a_worker {
+            self.forget_if_deleted(world, effects);
+        }
     }
 
     /// For a simulator that charges time for them: how many reviews there have been since it last asked.
@@ -213,18 +206,61 @@ impl Replicator {
         effects: &mut Vec<Effect>,
         act: impl FnOnce(&mut WorldCopy, &mut Context<'_>) -> T,
     ) -> Option<T> {
-        let copy = self.copies.get_mut(&world)?;
-        if copy.sleeps_soundly() {
-            self.active.insert(world);
+        self.with_dispatcher(world, now, effects, |it| it.lend(world, act))
+    }
+
+    /// Gives a routine event to a copy on this thread.
+    pub(super) fn open(&mut self, world: WorldId, mail: Mail, now: Now, effects: &mut Vec<Effect>) {
+        match self.with_dispatcher(world, now, effects, |it| it.open(world, mail)) {
+            Ok(needs_turn) => self.routine.extend(needs_turn.then_some(world)),
+            Err(Mail::Item(sender, item)) => {
+                reached("node: an item fits no row");
+                let message = Message::Replication(item.into_message(sender));
+                self.deliver(sender.node, world, message, now, effects);
+            }
+            Err(Mail::Message(from, message)) => self.deliver(from, world, message, now, effects),
+            Err(_) => unreachable!("only what a peer has sent is given back"),
         }
-        let before = (copy.is_held(), copy.configuration().at);
-        let (host, shard) = (&mut self.host, &mut self.shard);
-        let mut context = Context::new(world, *copy.configuration(), host, shard, now, effects);
-        let result = act(copy, &mut context);
-        if (copy.is_held(), copy.configuration().at) != before {
-            self.host.are_links_stale = true;
-            self.partners.on_changed(world);
+    }
+
+    fn with_dispatcher<T>(
+        &mut self,
+        world: WorldId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+        act: impl FnOnce(&mut Dispatcher<'_>) -> T,
+    ) -> T {
+        let mut followups = std::mem::take(&mut self.followups);
+        let result = act(&mut Dispatcher {
+            copies: self.copies.partition_mut(world),
+            host: HostView::exclusive(&mut self.host),
+            shard: &mut self.shard,
+            now,
+            effects,
+            followups: &mut followups,
+        });
+        self.follow_up(&mut followups, now, effects);
+        self.followups = followups;
+        result
+    }
+
+    pub(super) fn follow_up(
+        &mut self,
+        followups: &mut Vec<(WorldId, Followup)>,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        for (world, followup) in followups.drain(..) {
+            match followup {
+                Followup::Disturbed => _ = self.active.insert(world),
+                Followup::Reconfigured => {
+                    self.host.are_links_stale = true;
+                    self.partners.on_changed(world);
+                }
+                Followup::TurnBy(moment) => self.alarms.set_by(world, moment),
+                Followup::TurnEnded(end) => self.end_turn(world, end, effects),
+                Followup::Returned(mail) => self.open(world, mail, now, effects),
+            }
         }
-        Some(result)
     }
 }

@@ -288,7 +288,7 @@ impl Restore {
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
                 let world = context.world;
-                if world != WorldId::DIRECTORY && !context.host.reserve_memory(world, bytes) {
+                if world != WorldId::DIRECTORY && !context.reserve_memory(bytes) {
                     reached("node: a copy waits for memory");
                     return None;
                 }

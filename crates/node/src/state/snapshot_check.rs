@@ -53,7 +53,7 @@ impl SnapshotCheck {
 
     fn wait(read: Option<Read>, context: &mut Context<'_>) -> Self {
         let now = context.now();
-        let turn = context.shard.check_turns.book(now);
+        let turn = context.shard.common().check_turns.book(now);
         if context.has_come(turn) {
             context.again();
         }
@@ -61,7 +61,7 @@ impl SnapshotCheck {
     }
 
     fn read_on(read: Option<Read>, context: &mut Context<'_>) -> Self {
-        let Some(counted) = context.shard.check_turns.begin_job() else {
+        let Some(counted) = context.shard.common().check_turns.begin_job() else {
             return Self::wait(read, context);
         };
         let (folder, world) = (context.folder(), context.world);

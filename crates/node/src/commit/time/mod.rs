@@ -154,13 +154,13 @@ fn awaits_settled_calendars(delivery: &Delivery, context: &mut Context<'_>) -> b
 
 pub(crate) fn last_known_time(progress: &Progress, context: &Context<'_>) -> Timestamp {
     // A new world is as old as the directory's entry that made it.
-    let world = match progress.position {
-        Position(0) => WorldId::DIRECTORY,
-        _ => context.world,
+    let time = match progress.position {
+        Position(0) if context.world != WorldId::DIRECTORY => {
+            context.host.directory_clock.unsteered(context.now())
+        }
+        _ => context.unsteered_time(),
     };
-    let clock = context.shard.world_clocks.get(&world);
-    let time = clock.map(|it| it.unsteered(context.now()));
-    progress.time.get().max(time.unwrap_or_default())
+    progress.time.get().max(time)
 }
 
 /// Whether the world's time has reached `due`. If not, the copy is woken to look again.
