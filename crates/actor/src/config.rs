@@ -86,6 +86,8 @@ pub struct Tuning {
     pub uses_express_path: bool,
     /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
     pub replicator_workers: u8,
+    /// They get a thread for each so many events that wait for them. Fewer take less time than waking one does.
+    pub events_per_thread: usize,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -242,6 +244,7 @@ impl Default for Tuning {
             messages_in_flight: 2048,
             uses_express_path: true,
             replicator_workers: 1,
+            events_per_thread: 32,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,

@@ -20,6 +20,9 @@ const RARE_PATHS: &[&str] = &[
     "replication: Raft serves a copy beside the express path",
     "replication: a group hears of a flush for a row that has gone",
     "node: an item fits no row",
+    "node: a worker gives a turn",
+    "node: a worker returns mail",
+    "node: an event waits for a worker's mail",
     "node: a row leaves a commit for later",
     "node: a large change is shared by its watchers",
     "node: an attestation waits for company",
@@ -111,6 +114,13 @@ fn storms_keep_every_promise_and_reach_every_rare_path() {
         }
     }
     panic!("none of {MOST_SEEDS} seeds reached {missing:?}");
+}
+
+/// Its tick and its calls go on until their budgets are nearly spent. Each is run again alone, and must stop at
+/// the same monster. Where the cluster begins with old binaries, the module is refused until they have gone.
+#[test]
+fn a_game_that_sheds_work_by_its_budget_does_the_same_on_every_copy() {
+    assert_all_pass(&run(&as_a_studio_would("horde"), 0..8));
 }
 
 #[test]

@@ -163,6 +163,9 @@ struct Node {
     /// The most threads that replicate worlds at the same time [default: one for every two cores, up to 8]
     #[arg(long, env = "REPRISE_REPLICATOR_WORKERS", value_parser = clap::value_parser!(u8).range(1..=64))]
     replicator_workers: Option<u8>,
+    /// How many waiting events are worth another of those threads
+    #[arg(long, hide = true, env = "REPRISE_EVENTS_PER_THREAD", value_parser = clap::value_parser!(u16).range(1..))]
+    events_per_thread: Option<u16>,
     /// The most threads that serve clients [default: one for every one to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
@@ -456,6 +459,7 @@ impl Node {
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             uses_express_path: !self.no_express_path,
             replicator_workers: self.replicator_workers.unwrap_or_else(usual_workers),
+            events_per_thread: self.events_per_thread.map_or(usual.events_per_thread, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

@@ -35,6 +35,8 @@ pub(crate) struct Context<'a> {
     pub clocks: Now,
     /// The earliest that any part of the copy has asked to be woken.
     pub alarm: Option<Moment>,
+    /// The copy has asked for what no worker can answer, so its next turn must be on the replicator's own thread.
+    pub needs_an_answer: bool,
     /// Several parts ask for these in one turn. They are of the voters in the configuration at this entry.
     calendars: Cell<Option<(EntryId, Calendars)>>,
 }
@@ -68,6 +70,7 @@ impl<'a> Context<'a> {
             effects,
             clocks,
             alarm: None,
+            needs_an_answer: false,
             calendars: Cell::new(None),
         }
     }
@@ -148,9 +151,9 @@ impl<'a> Context<'a> {
 
     /// Reserves room for the copy's rows, and says whether there was any. If not, it gets a turn when there may be.
     pub(crate) fn reserve_memory(&mut self, bytes: u64) -> bool {
-        // A copy that loads is not steady, so its next turn is not a worker's.
         let answer = self.host.reserve_memory(self.world, bytes);
         if answer.is_none() {
+            self.needs_an_answer = true;
             self.again();
         }
         answer == Some(true)

@@ -23,7 +23,7 @@ use super::turn_queue::Share;
 use crate::host::Host;
 use crate::host::requests::{HostView, Requests};
 use crate::host::shard::ShardState;
-use crate::limits::{MAIL_PER_THREAD, MAX_UNFLUSHED_BYTES};
+use crate::limits::MAX_UNFLUSHED_BYTES;
 
 /// How a shell lends the replicator more threads.
 pub trait Threads: Send {
@@ -131,8 +131,8 @@ impl Worker {
 
         let mut returned = FxHashSet::default();
         for (world, mail) in self.mail.drain(..) {
-            let is_next = !returned.contains(&world) || planted("mail-overtakes-returned-mail");
-            let opened = match is_next && has_room(&dispatcher) {
+            // Once one event has been returned, so are the world's later ones, or they would overtake it.
+            let opened = match !returned.contains(&world) && has_room(&dispatcher) {
                 true => dispatcher.open(world, mail),
                 false => Err(mail),
             };
@@ -222,7 +222,8 @@ impl Replicator {
         let has_work = |it: &Worker| !it.mail.is_empty() || gives_turns && it.has_work();
         let busy = Vec::from_iter((0..all.len()).filter(|&it| has_work(&all[it])));
         let mail: usize = all.iter().map(|it| it.mail.len() + it.due.len()).sum();
-        let helpers = (mail / MAIL_PER_THREAD).min(busy.len()).saturating_sub(1);
+        let threads_wanted = mail / self.host.process.config.tuning.events_per_thread;
+let helpers = threads_wanted.min(busy.len()).saturating_sub(1);
         let tasks = all.iter_mut().zip(self.copies.partitions_mut());
         let tasks = tasks.filter(|it| has_work(it.0));
         share_out(threads, helpers, tasks, |(worker, copies)| {

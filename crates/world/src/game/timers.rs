@@ -185,7 +185,8 @@ impl Game {
         let Some(timer) = self.timer_to_fire(kinds, bursts, clock) else {
             return Ok(None);
         };
-        let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
+        let lateness = clock.time.since(timer.due);
+        let is_overdue = lateness > MAX_TIMER_CATCH_UP;
         let backlog = is_overdue.then(|| self.count_timers());
         let TimerTable { id, reducer, .. } = *timer.table;
         let table = self.tables().schema().table(id);
@@ -246,6 +247,7 @@ impl Game {
         }
         if repeats {
             self.rest_job((id, reducer), &row, clock);
+            out.note_repeat((id, reducer), row, lateness, &finished);
         }
         Ok(Some(finished))
     }
