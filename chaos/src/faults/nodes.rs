@@ -30,6 +30,8 @@ const FREQUENT_SNAPSHOTS: [(&str, &str); 2] = [
 /// Each start of a node takes the next of these budgets for live queries, in microseconds a second. With the small ones, a
 /// few players are divided among threads, paced and made prompt again, as thousands would be. The last is the default.
 const VIEW_WORK_US: [&str; 5] = ["20", "500", "3000", "15000", "500000"];
+/// And the next of these numbers of the replicator's workers, which take a thread each however little they have to do.
+const REPLICATOR_WORKERS: [&str; 4] = ["7", "1", "4", "2"];
 
 pub(crate) struct Nodes {
     pub(super) recorder: Recorder,
@@ -368,6 +370,10 @@ impl Nodes {
         command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
         let view_work_us = VIEW_WORK_US[(node + self.nodes[node].starts) % VIEW_WORK_US.len()];
         command.env("REPRISE_VIEW_WORK_US", view_work_us);
+        let workers =
+            REPLICATOR_WORKERS[(node + self.nodes[node].starts) % REPLICATOR_WORKERS.len()];
+        command.env("REPRISE_REPLICATOR_WORKERS", workers);
+        command.env("REPRISE_EVENTS_PER_THREAD", "1");
         command.envs(self.variable);
         if self.network.is_proxied() {
             // A proxy answers for a machine that has gone.

@@ -459,7 +459,9 @@ impl Node {
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             uses_express_path: !self.no_express_path,
             replicator_workers: self.replicator_workers.unwrap_or_else(usual_workers),
-            events_per_thread: self.events_per_thread.map_or(usual.events_per_thread, usize::from),
+            events_per_thread: self
+                .events_per_thread
+                .map_or(usual.events_per_thread, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual

@@ -106,7 +106,9 @@ impl WorldCopy {
             alarm: context.alarm,
             awaits_flush: self.awaits_flush(),
             is_played_sleeper: is_played && self.sleeps_soundly(),
-            suits_a_worker: is_played && !context.needs_an_answer && matches!(self.turns.phase, Some(Phase::Steady(_))),
+            suits_a_worker: is_played
+                && !context.needs_an_answer
+                && matches!(self.turns.phase, Some(Phase::Steady(_))),
         }
     }
 

@@ -223,7 +223,7 @@ impl Replicator {
         let busy = Vec::from_iter((0..all.len()).filter(|&it| has_work(&all[it])));
         let mail: usize = all.iter().map(|it| it.mail.len() + it.due.len()).sum();
         let threads_wanted = mail / self.host.process.config.tuning.events_per_thread;
-let helpers = threads_wanted.min(busy.len()).saturating_sub(1);
+        let helpers = threads_wanted.min(busy.len()).saturating_sub(1);
         let tasks = all.iter_mut().zip(self.copies.partitions_mut());
         let tasks = tasks.filter(|it| has_work(it.0));
         share_out(threads, helpers, tasks, |(worker, copies)| {

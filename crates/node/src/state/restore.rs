@@ -291,7 +291,8 @@ impl Restore {
             Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
                 let world = context.world;
-                self.is_refused_memory = world != WorldId::DIRECTORY && !context.reserve_memory(bytes);
+                self.is_refused_memory =
+                    world != WorldId::DIRECTORY && !context.reserve_memory(bytes);
                 if self.is_refused_memory {
                     reached("node: a copy waits for memory");
                     return None;
