@@ -259,7 +259,7 @@ impl<'a> Context<'a> {
         self.request(HostRequest::Send(
             peer,
             None,
-            Body::World(self.world, message),
+            Box::new(Body::World(self.world, message)),
         ));
     }
 
@@ -272,13 +272,17 @@ impl<'a> Context<'a> {
     pub(crate) fn send_to_world(&mut self, node: NodeId, world: WorldId, message: Message) {
         match node == self.config().node {
             true => self.shard.local_messages.push((world, message)),
-            false => self.request(HostRequest::Send(node, None, Body::World(world, message))),
+            false => self.request(HostRequest::Send(
+                node,
+                None,
+                Box::new(Body::World(world, message)),
+            )),
         }
     }
 
     /// Sends what may be asked for again before it has come.
     pub(crate) fn send_keyed(&mut self, peer: NodeId, key: InFlightKey, message: Message) {
-        let body = Body::World(self.world, message);
+        let body = Box::new(Body::World(self.world, message));
         self.request(HostRequest::Send(peer, Some(key), body));
     }
 

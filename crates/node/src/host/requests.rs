@@ -25,7 +25,7 @@ use crate::peers::reports::Answer;
 /// What a copy asks of its node, or tells it.
 pub(crate) enum HostRequest {
     /// Sends to a peer. With a key, it may be asked for again before it has come.
-    Send(NodeId, Option<InFlightKey>, Body),
+    Send(NodeId, Option<InFlightKey>, Box<Body>),
     SendItem(NodeId, Item),
     /// States [news](super::directory_news) that the agreed directory lacks.
     TellDirectory(Subject, Invocation),
@@ -64,7 +64,10 @@ impl HostRequest {
     /// The size of the entries that it sends.
     pub(crate) fn entry_bytes(&self) -> usize {
         match self {
-            Self::Send(_, _, Body::World(_, Message::Replication(it))) => it.entry_bytes(),
+            Self::Send(_, _, body) => match &**body {
+                Body::World(_, Message::Replication(it)) => it.entry_bytes(),
+                _ => 0,
+            },
             Self::SendItem(_, item) => item.entries().iter().map(|it| it.data.len()).sum(),
             _ => 0,
         }
@@ -185,9 +188,9 @@ impl Host {
         effects: &mut Vec<Effect>,
     ) {
         match request {
-            HostRequest::Send(peer, None, body) => self.peers.send(peer, body, effects),
+            HostRequest::Send(peer, None, body) => self.peers.send(peer, *body, effects),
             HostRequest::Send(peer, key, body) => {
-                self.peers.send_keyed(peer, (key, body), now, effects)
+                self.peers.send_keyed(peer, (key, *body), now, effects)
             }
             HostRequest::SendItem(peer, item) => self.peers.send_item(peer, world, item, effects),
             HostRequest::TellDirectory(subject, call) => self.news.state(world, subject, call),

@@ -21,7 +21,7 @@ use crate::peers::message::Message;
 /// A routine event for one world.
 pub(super) enum Mail {
     Local(ToReplicator),
-    Message(NodeId, Message),
+    Message(NodeId, Box<Message>),
     Item(VoterId, Item),
     /// What was logged on the express path is durable.
     Flushed(Logged),
@@ -60,7 +60,7 @@ impl Dispatcher<'_> {
                 return Err(mail);
             }
             Mail::Message(from, message) => {
-                self.lend(world, |copy, it| copy.on_message(from, message, it));
+                self.lend(world, |copy, it| copy.on_message(from, *message, it));
             }
             Mail::Item(sender, item) => {
                 let outcome = self.give_to_row(world, sender, item);

@@ -350,7 +350,7 @@ impl Replicator {
     ) {
         if message.is_routine() && self.workers.has(world) {
             self.disown_growth(&mut message);
-            return self.post(world, Mail::Message(from, message), now, effects);
+            return self.post(world, Mail::Message(from, Box::new(message)), now, effects);
         }
         self.deliver(from, world, message, now, effects);
     }

@@ -218,7 +218,7 @@ impl Replicator {
                 let message = Message::Replication(item.into_message(sender));
                 self.deliver(sender.node, world, message, now, effects);
             }
-            Err(Mail::Message(from, message)) => self.deliver(from, world, message, now, effects),
+            Err(Mail::Message(from, message)) => self.deliver(from, world, *message, now, effects),
             Err(_) => unreachable!("only what a peer has sent is given back"),
         }
     }
