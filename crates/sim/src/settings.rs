@@ -209,7 +209,7 @@ impl Settings {
             tuning: Tuning {
                 uses_express_path: self.tuning.uses_express_path != (self.odd_node == Some(node)),
                 // Nodes of one cluster differ in it, and a seed's draws stay as they are.
-                replicator_workers: 1 + ((self.segment_bytes as u64 + node.0) % 4) as u8,
+                replicator_workers: 1 + ((self.segment_bytes + node.0) % 4) as u8,
                 ..self.tuning.clone()
             },
         }

@@ -89,7 +89,8 @@ impl ShardState {
         self.local_messages.append(&mut fork.local_messages);
     }
 
-    pub(crate) fn common(&self) -> MutexGuard<'_, Common> {
+    /// It borrows the whole of this, so that no one can lock it twice.
+    pub(crate) fn common(&mut self) -> MutexGuard<'_, Common> {
         // A worker's panic ends the process.
         self.common.lock().unwrap_or_else(PoisonError::into_inner)
     }
