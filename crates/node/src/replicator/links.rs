@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reprise_actor::{Effect, Now, Report, Response, ToGateway};
 use reprise_directory as directory;
 use reprise_types::probe::planted;
-use reprise_types::{Moment, NodeId, Position, WorldId, wire};
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use crate::fleet::FleetEvent;
 use crate::fleet::rivals::was_never_alone;
@@ -211,7 +211,7 @@ impl Replicator {
     }
 
     pub(crate) fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
-        if let Ok(envelope) = wire::decode(bytes) {
+        if let Some(envelope) = Envelope::decode(bytes) {
             self.on_envelope(envelope, now, effects);
         }
     }
@@ -319,7 +319,7 @@ impl Replicator {
                     self.post(world, Mail::Item(life, item), now, effects);
                 }
             }
-            Body::Frame(_) | Body::Part(_) => {}
+            Body::Frame(_) | Body::Part(_) | Body::SlowPing(..) => {}
         }
     }
 
