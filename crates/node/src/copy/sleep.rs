@@ -553,7 +553,7 @@ fn is_within(span: Duration, due: Timestamp, context: &mut Context<'_>) -> bool 
 /// When a copy may wake for upkeep that all of the node's copies may have at once.
 fn next_turn_to_wake(context: &mut Context<'_>) -> Moment {
     let mut common = context.shard.common();
-    let turn = common.next_wake_at.max(context.now());
+    let turn = common.next_wake_at.max(context.clocks.steady);
     common.next_wake_at = turn + UPKEEP_WAKE_GAP;
     turn
 }

@@ -29,7 +29,7 @@ impl WorldCopy {
         }
         let (at, entries) = *self.trimming.booking.get_or_insert_with(|| {
             let mut common = context.shard.common();
-            let at = common.next_trim_at.max(context.now());
+            let at = common.next_trim_at.max(context.clocks.steady);
             let pause = TRIM_PAUSE * wanted as u32 / TRIM_ENTRIES as u32;
             common.next_trim_at = at + pause.max(LEAST_TRIM_PAUSE);
             (at, wanted)
