@@ -152,6 +152,8 @@ pub struct Tuning {
     pub lost_entries: u64,
     /// How many more players than a peer a copy may always have, before any are moved. At least 1.
     pub spare_players: usize,
+    /// How long a player who has moved is invited nowhere, unless by a copy that has just started.
+    pub least_stay: Duration,
     /// A world that had this many players when all its nodes stopped has its copies begin to serve together.
     pub crowd_players: usize,
     /// A node with this many active worlds is batching: it trades a little latency for processor time.
@@ -271,6 +273,7 @@ impl Default for Tuning {
             deep_pipeline: 16,
             lost_entries: 1 << 16,
             spare_players: 8,
+            least_stay: Duration::from_secs(60),
             crowd_players: 4000,
             batching_worlds: 8,
             batching_write_delay: Duration::from_millis(16),

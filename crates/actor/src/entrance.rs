@@ -2,7 +2,8 @@
 //!
 //! A full node that went on taking players would soon serve none of them. So any stage that is full shuts the entrance.
 //! It then opens by degrees, since a player's load shows only some time after their welcome. Whoever resumes a session is
-//! inside already, and never comes here.
+//! inside already, and never comes here. The players of a match were admitted by whoever made it, and those who are in
+//! cannot play without the rest. So they wait only once the node has nothing else to give up.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,25 +13,57 @@ use reprise_types::Moment;
 
 use crate::Tuning;
 use crate::limits::{
-    ENTRANCE_DOUBLING_TIME, ENTRANCE_DOUBLINGS, ENTRANCE_SHUT_TIME, LEAST_NEWCOMERS_PER_S,
-    LONGEST_NEWCOMER_WAIT, PLAYERS_PER_NEWCOMER, SHORTEST_NEWCOMER_WAIT,
+    ENTRANCE_DOUBLING_TIME, ENTRANCE_DOUBLINGS, ENTRANCE_SHUT_TIME, FIRST_NEWCOMER_WAIT,
+    LEAST_NEWCOMERS_PER_S, LONGEST_NEWCOMER_WAIT, PLAYERS_PER_NEWCOMER, SHORTEST_NEWCOMER_WAIT,
 };
 
 /// Shared by a node's gateways and its replicator.
 #[derive(Default)]
 pub struct Entrance {
     players: AtomicUsize,
-    turns: Mutex<Turns>,
+    turns: [Mutex<Turns>; 2],
+}
+
+/// Who asks to be let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entrant {
+    /// Anyone with a new session.
+    Newcomer,
+    /// One who is on their way from another world, as into a match.
+    Expected,
 }
 
 #[derive(Default)]
 struct Turns {
     /// When a stage was last full, unless the entrance has opened fully since.
     full_at: Option<Moment>,
+    /// When it was first full since then.
+    shut_at: Moment,
     /// Newcomers have been let in at the present rate up to here.
     admitted_through: Moment,
     /// When the last who was refused is to come back.
     last_return: Moment,
+}
+
+impl Turns {
+    fn shut(&mut self, now: Moment) {
+        let opening = ENTRANCE_SHUT_TIME + ENTRANCE_DOUBLING_TIME * ENTRANCE_DOUBLINGS;
+        if self
+            .full_at
+            .replace(now)
+            .is_none_or(|it| now > it + opening)
+        {
+            self.shut_at = now;
+        }
+    }
+
+    /// A node that has only just filled may have room again soon, so the waits grow with the time that it has been full.
+    fn longest_wait(&self) -> Duration {
+        let full_for = self
+            .full_at
+            .map_or(Duration::ZERO, |it| it.since(self.shut_at));
+        (FIRST_NEWCOMER_WAIT + full_for).min(LONGEST_NEWCOMER_WAIT)
+    }
 }
 
 impl Entrance {
@@ -52,13 +85,21 @@ impl Entrance {
     /// Some stage of the whole node is full.
     pub fn on_full(&self, tuning: &Tuning, now: Moment) {
         if self.is_crowded(tuning) {
-            self.turns().full_at = Some(now);
+            self.turns(Entrant::Newcomer).shut(now);
+        }
+    }
+
+    /// It is so full that calls are next to be given up.
+    pub fn on_overrun(&self, tuning: &Tuning, now: Moment) {
+        self.on_full(tuning, now);
+        if self.is_crowded(tuning) {
+            self.turns(Entrant::Expected).shut(now);
         }
     }
 
     /// Lets a newcomer in, or says how long they are to wait.
-    pub fn admit(&self, now: Moment) -> Result<(), Duration> {
-        let mut turns = self.turns();
+    pub fn admit(&self, entrant: Entrant, now: Moment) -> Result<(), Duration> {
+        let mut turns = self.turns(entrant);
         let Some(opens_at) = turns.full_at.map(|it| it + ENTRANCE_SHUT_TIME) else {
             return Ok(());
         };
@@ -73,15 +114,15 @@ impl Entrance {
             return Ok(());
         }
         drop(turns);
-        Err(self.turn_away(now))
+        Err(self.turn_away(entrant, now))
     }
 
     /// How long a newcomer is to wait. They come back one by one, so that refusing them again costs little.
-    pub fn turn_away(&self, now: Moment) -> Duration {
-        let mut turns = self.turns();
+    pub fn turn_away(&self, entrant: Entrant, now: Moment) -> Duration {
+        let mut turns = self.turns(entrant);
         let mut next = turns.last_return.max(now + SHORTEST_NEWCOMER_WAIT) + self.gap();
-        if next > now + LONGEST_NEWCOMER_WAIT {
-            next = now + LONGEST_NEWCOMER_WAIT / 2;
+        if next > now + turns.longest_wait() {
+            next = now + turns.longest_wait() / 2;
         }
         turns.last_return = next;
         next.since(now)
@@ -92,13 +133,18 @@ impl Entrance {
         Duration::from_secs(1) / per_s as u32
     }
 
-    fn turns(&self) -> MutexGuard<'_, Turns> {
-        self.turns.lock().unwrap_or_else(PoisonError::into_inner)
+    fn turns(&self, entrant: Entrant) -> MutexGuard<'_, Turns> {
+        self.turns[entrant as usize]
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Reverse;
+    use std::collections::BinaryHeap;
+
     use super::*;
 
     fn full_with(players: usize) -> Entrance {
@@ -110,7 +156,26 @@ mod tests {
 
     #[test]
     fn a_node_with_few_players_refuses_no_one() {
-        assert_eq!(full_with(10).admit(Moment(0)), Ok(()));
+        assert_eq!(full_with(10).admit(Entrant::Newcomer, Moment(0)), Ok(()));
+    }
+
+    #[test]
+    fn those_who_are_expected_wait_only_at_a_node_that_is_overrun() {
+        let entrance = full_with(5000);
+        assert_eq!(entrance.admit(Entrant::Expected, Moment(0)), Ok(()));
+        entrance.on_overrun(&Tuning::default(), Moment(0));
+        assert!(entrance.admit(Entrant::Expected, Moment(0)).is_err());
+    }
+
+    #[test]
+    fn a_crowd_that_meets_a_moments_fullness_is_in_soon_after_the_entrance_has_opened() {
+        let entrance = full_with(2000);
+        let mut returns = BinaryHeap::from_iter((0..2000).map(|it| Reverse(Moment(it * 1000))));
+        while let Some(Reverse(now)) = returns.pop() {
+            assert!(now < Moment(0) + Duration::from_secs(16));
+            let wait = entrance.admit(Entrant::Newcomer, now).err();
+            returns.extend(wait.map(|it| Reverse(now + it)));
+        }
     }
 
     #[test]
@@ -118,7 +183,9 @@ mod tests {
         let entrance = full_with(5000);
         let admitted_in = |second: i64| {
             let times = (0..10_000).map(|it| Moment(second * 1_000_000 + it * 100));
-            times.filter(|&now| entrance.admit(now).is_ok()).count()
+            times
+                .filter(|&now| entrance.admit(Entrant::Newcomer, now).is_ok())
+                .count()
         };
         let admitted = Vec::from_iter((0..14).map(admitted_in));
 
@@ -129,7 +196,9 @@ mod tests {
     #[test]
     fn those_who_are_refused_together_come_back_apart_and_within_a_bound() {
         let entrance = full_with(5000);
-        let waits = Vec::from_iter((0..10_000).map(|_| entrance.admit(Moment(0)).unwrap_err()));
+        let waits = Vec::from_iter(
+            (0..10_000).map(|_| entrance.admit(Entrant::Newcomer, Moment(0)).unwrap_err()),
+        );
 
         assert_eq!(waits[100] - waits[0], Duration::from_secs(1));
         let bounds = SHORTEST_NEWCOMER_WAIT..=LONGEST_NEWCOMER_WAIT;

@@ -10,13 +10,15 @@ use crate::Tuning;
 /// What is done about a stage that lags, from the mildest to the gravest for each stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// The network: watchers get fewer and fuller updates, messages to peers share packets, and no one is invited.
+    /// The network: watchers get fewer and fuller updates, messages to peers share packets, and players are not spread.
     SpaceWrites,
     /// The network, by the spacing that this has taken: newcomers are told when to come back.
     RefuseNewcomersForSpacing,
 
     /// From a commit to a gateway: the primary slows background work.
     SlowBackground,
+    /// The same in a quarter of a node's worlds: writes are spaced, as for the network.
+    SpaceWritesForWorlds,
     /// The same in most of a node's worlds: newcomers are told when to come back.
     RefuseNewcomers,
     /// The copy invites no one, and asks its peers to take some of its players.
@@ -43,6 +45,7 @@ impl Tuning {
             Response::SpaceWrites => (self.ping_interval * 7 / 4).max(self.executor_lag / 5),
             Response::RefuseNewcomersForSpacing => Duration::from_millis(200),
             Response::SlowBackground => Duration::from_millis(5),
+            Response::SpaceWritesForWorlds => self.executor_lag / 10,
             Response::RefuseNewcomers => self.queue_delay / 2,
             Response::SeekRelief => self.executor_lag / 4,
             Response::LimitCalls => self.queue_delay,
@@ -59,6 +62,7 @@ impl Tuning {
     pub fn patience_for(&self, response: Response) -> Duration {
         match response {
             Response::SlowBackground => Duration::from_millis(20),
+            Response::SpaceWritesForWorlds => self.ping_interval * 5,
             Response::SeekRelief => self.executor_lag,
             Response::RefuseNewcomers | Response::LimitCalls => self.queue_delay * 10,
             _ => Duration::ZERO,

@@ -57,7 +57,7 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
-pub use entrance::Entrance;
+pub use entrance::{Entrance, Entrant};
 pub use frozen_views::{FrozenViews, ReadJobs};
 pub use idempotency_key::{date_of_key, dated_key, hash_of_key};
 pub use lag::Response;
@@ -92,8 +92,8 @@ pub use to_executor::{
     Admit, CatalogVersion, ExecutorEvent, Purpose, State, StateGeneration, ToExecutor,
 };
 pub use to_gateway::{
-    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, LaneRound, Switch, ToGateway,
-    Watching,
+    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, Invited, LaneRound, Switch,
+    ToGateway, Watching,
 };
 pub use to_replicator::{
     CheckProgress, Effort, EndRequest, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,

@@ -113,6 +113,8 @@ pub(crate) const ENTRANCE_DOUBLINGS: u32 = 6;
 /// The bounds on how long a newcomer is told to wait.
 pub(crate) const SHORTEST_NEWCOMER_WAIT: Duration = Duration::from_secs(1);
 pub(crate) const LONGEST_NEWCOMER_WAIT: Duration = Duration::from_secs(30);
+/// It is no longer than this and the time for which the node has been full.
+pub(crate) const FIRST_NEWCOMER_WAIT: Duration = Duration::from_secs(6);
 
 #[cfg(test)]
 mod tests {

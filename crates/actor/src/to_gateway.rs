@@ -94,7 +94,7 @@ pub enum ToGateway {
     Upgrade(Arc<Standing>),
     /// Another node has room for some of the world's players. The gateways count down together how
     /// many more may be asked.
-    Invited(NodeId, Invitation, Arc<AtomicUsize>),
+    Invited(Arc<Invited>),
     /// The world has switched to a new module.
     Switched(Arc<Switch>),
     /// The world has moved on.
@@ -119,6 +119,16 @@ pub struct Invitation {
     pub players: usize,
     /// How many it takes the peer to have, so that each gateway there can work out its part.
     pub out_of: usize,
+}
+
+/// An invitation, for all of a node's gateways to pass on.
+pub struct Invited {
+    pub to: NodeId,
+    pub invitation: Invitation,
+    /// How long a player who has moved before must have been here.
+    pub least_stay: Duration,
+    /// How many have yet to be invited.
+    pub left: AtomicUsize,
 }
 
 /// What a run of transactions did, for every gateway to share.

@@ -78,6 +78,8 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// A client has made a request of a match, which may need nothing else of the replicator.
     Use,
+    /// A player has been told to come back after so long, and a match must not expire meanwhile.
+    Awaited(std::time::Duration),
     /// The world's changes keep reaching a gateway late.
     Slow,
     /// They have lately waited at least this long between their commit and a gateway.

@@ -1,5 +1,6 @@
 //! How many writes to clients are waiting their turn, which is the load of a node's watchers.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use reprise_metrics::Count;
@@ -9,6 +10,11 @@ use crate::{GatewayId, Pressure};
 /// A count for each gateway, which only that gateway sets. The others may read it a moment late.
 pub struct WaitingWrites {
     counts: Vec<Count>,
+    /// The writes that each has made.
+    made: Vec<Count>,
+    has_late_worlds: AtomicBool,
+    /// Only the shell sets this.
+    is_losing_packets: AtomicBool,
     /// Only the replicator sets this.
     is_batching: Count,
     /// This too.
@@ -22,6 +28,9 @@ impl WaitingWrites {
     pub fn new(gateways: u8) -> Self {
         Self {
             counts: (0..gateways).map(|_| Count::default()).collect(),
+            made: (0..gateways).map(|_| Count::default()).collect(),
+            has_late_worlds: AtomicBool::new(false),
+            is_losing_packets: AtomicBool::new(false),
             is_batching: Count::default(),
             write_spacing_us: Count::default(),
             pressure: Count::default(),
@@ -57,6 +66,38 @@ impl WaitingWrites {
     /// Replaces that.
     pub fn set_write_spacing(&self, spacing: Duration) {
         self.write_spacing_us.set(spacing.as_micros() as u64);
+    }
+
+    /// Replaces the number of writes that a gateway has ever made.
+    pub fn set_writes(&self, gateway: GatewayId, writes: u64) {
+        self.made[usize::from(gateway.0)].set(writes);
+    }
+
+    /// The sum of those.
+    pub fn writes(&self) -> u64 {
+        self.made.iter().map(Count::get).sum()
+    }
+
+    /// The changes of many worlds keep reaching a gateway late.
+    pub fn on_late_worlds(&self) {
+        self.has_late_worlds.store(true, Relaxed);
+    }
+
+    /// Whether that has been said since this was last asked.
+    pub fn take_late_worlds(&self) -> bool {
+        self.has_late_worlds.swap(false, Relaxed)
+    }
+
+    /// Whether the node's links to its peers have lately been losing packets, as a full network's do.
+    pub fn is_losing_packets(&self) -> bool {
+        self.is_losing_packets.load(Relaxed)
+    }
+
+    /// Replaces that.
+    pub fn set_losing_packets(&self, is_losing: bool) {
+        if self.is_losing_packets() != is_losing {
+            self.is_losing_packets.store(is_losing, Relaxed);
+        }
     }
 
     /// Replaces one gateway's count.

@@ -5,14 +5,14 @@
 //! must be rid of all its players closes their connections one by one, and serves each until then.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::Rng;
-use reprise_actor::{Invitation, Status, Ticket};
+use reprise_actor::{Invited, Status, Ticket};
 use reprise_api::Route;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Error, Identity, Moment, NodeId, WorldId};
+use reprise_types::{Error, Identity, Moment, WorldId};
 
 use super::Gateway;
 use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE};
@@ -30,13 +30,8 @@ impl ClientDrain {
 impl Gateway {
     /// Passes a peer's invitation on to players drawn at random. It closes no connection, since a
     /// client that knows no other node would only come back.
-    pub(super) fn on_invited(
-        &mut self,
-        world: WorldId,
-        to: NodeId,
-        invitation: Invitation,
-        left: &AtomicUsize,
-    ) {
+    pub(super) fn on_invited(&mut self, world: WorldId, invited: &Invited) {
+        let (to, invitation, left) = (invited.to, invited.invitation, &invited.left);
         let config = &self.process.config;
         let Some(member) = self.directory.member(to, config) else {
             return;
@@ -53,18 +48,28 @@ impl Gateway {
             .then(|| invite(self.directory.urls_for(Identity::OWNER, world, config)));
         // More than were asked for could tip the balance the other way.
         let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
-        let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
-        for slot in self.players_of(world) {
+        let shortest_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
+        let mut slots = self.players_of(world);
+        let here = slots.len();
+        slots.retain(|&slot| {
+            let player = self.connections[slot].player();
+            let least_stay = invited.least_stay * u32::from(player.has_moved);
+            self.now >= player.welcomed_at + least_stay.max(shortest_stay)
+        });
+        // Those who may move make up for those who may not.
+        let out_of = (invitation.out_of.saturating_mul(slots.len()) / here.max(1)).max(1);
+        for slot in slots {
             let player = self.connections[slot].player();
             let message = match (player.identity.is_owner(), &owners) {
                 (false, _) => &others,
                 (true, Some(owners)) => owners,
                 (true, None) => continue,
             };
-            let stay = self.now.since(player.welcomed_at);
-            let draw = self.random.random_range(0..invitation.out_of.max(1));
-            if stay >= least_stay && draw < invitation.players && take_one().is_ok() {
+            if self.random.random_range(0..out_of) < invitation.players && take_one().is_ok() {
                 reached("node: a player is invited to another node");
+                if player.has_moved {
+                    reached("node: a player who has moved is invited again");
+                }
                 self.bring_up_to_date(slot, world);
                 self.say(slot, message);
             }

@@ -68,6 +68,8 @@ pub(super) struct Player {
     pub session: SessionId,
     pub attachment: u64,
     pub welcomed_at: Moment,
+    /// Whether the session began elsewhere, or on an earlier connection.
+    pub has_moved: bool,
     pub may_call: bool,
     pub calls: Calls,
     pub informed: Informed,
@@ -404,6 +406,7 @@ impl Gateway {
             }
             let (bytes, shared) = (frame.len(), frame.shared_len());
             self.effects.push(Effect::SendClient(*id, frame));
+            self.schedule.writes += 1;
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
             let own = bytes - shared;

@@ -4,9 +4,10 @@
 //! executed everything that the client can have seen elsewhere (promise 5).
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{DirectorySnapshot, Payer, Proposal, ToReplicator, unknown_world};
+use reprise_actor::{DirectorySnapshot, Entrant, Payer, Process, Proposal, ToReplicator, unknown_world};
 use reprise_api::Route;
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
@@ -53,6 +54,19 @@ pub(super) struct Greeting {
 
 pub(super) fn out_of_turn() -> Error {
     ErrorCode::Malformed.because("say hello, then wait to be welcomed")
+}
+
+/// Lets a new session in, or says how long it is to wait.
+fn admit_newcomer(process: &Process, route: &WorldRoute, is_match: bool, now: Moment) -> Result<(), Duration> {
+    let entrant = match is_match {
+        true => Entrant::Expected,
+        false => Entrant::Newcomer,
+    };
+    let entrance = &process.entrance;
+    match route.admission.is_full(now) && entrance.is_crowded(&process.config.tuning) {
+        true => Err(entrance.turn_away(entrant, now)),
+        false => entrance.admit(entrant, now),
+    }
 }
 
 impl Greeting {
@@ -228,20 +242,17 @@ impl Gateway {
         }
         let is_new =
             (greeting.attach.as_ref()).is_some_and(|it| matches!(it.claim, Claim::Open { .. }));
-        if is_new && !caller.is_administrator() {
-            let is_crowded = self
-                .process
-                .entrance
-                .is_crowded(&self.process.config.tuning);
-            let admitted = match route.admission.is_full(self.now) && is_crowded {
-                true => Err(self.process.entrance.turn_away(self.now)),
-                false => self.process.entrance.admit(self.now),
-            };
-            if let Err(wait) = admitted {
-                reached("node: a newcomer is told when to come back");
-                let error = ErrorCode::Overloaded.because("this node is full; wait for your turn");
-                return self.close(slot, error.retry_after(wait));
+        let is_match = directory::match_of(self.directory.tables(), world).is_some();
+        if is_new
+            && !caller.is_administrator()
+            && let Err(wait) = admit_newcomer(&self.process, route, is_match, self.now)
+        {
+            reached("node: a newcomer is told when to come back");
+            if is_match {
+                self.tell_replicator(world, ToReplicator::Awaited(wait));
             }
+            let error = ErrorCode::Overloaded.because("this node is full; wait for your turn");
+            return self.close(slot, error.retry_after(wait));
         }
         if !(self.process.addresses).admit_session(world, caller, is_new, self.now) {
             let problem = "the sessions that guests of your address have left take too much room";
@@ -294,6 +305,7 @@ impl Gateway {
         let Attach {
             identity,
             attachment,
+            claim,
             ..
         } = greeting.attach.take().expect("it said hello");
         let principal = Principal::new(identity, greeting.address);
@@ -330,6 +342,7 @@ impl Gateway {
             session,
             attachment,
             welcomed_at: self.now,
+            has_moved: matches!(claim, Claim::Resume(_)),
             may_call: greeting.may_call,
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             informed: Informed::at(position),

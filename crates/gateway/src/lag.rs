@@ -13,7 +13,8 @@ use super::Gateway;
 use crate::limits::LEAST_LATE_WORLDS;
 
 /// Those whose wait must have stood for some time.
-const RESPONSES: [Response; 3] = [
+const RESPONSES: [Response; 4] = [
+    Response::SpaceWritesForWorlds,
     Response::RefuseNewcomers,
     Response::SeekRelief,
     Response::LimitCalls,
@@ -29,12 +30,22 @@ pub(super) struct Lag {
     standing: StandingLag,
     /// When the replicator was last asked to seek relief, and when the world was last [counted](LateWorlds).
     sought_relief_at: Moment,
-    counted_at: Moment,
+    counted_at: [Moment; NODE_RESPONSES.len()],
 }
 
-/// The worlds that have had changes in the present period. If most of them are late, the node's processors are full.
+/// Those of the whole node, each with the part of its worlds that must be late: over one in so many.
+const NODE_RESPONSES: [(Response, usize); 2] = [
+    (Response::SpaceWritesForWorlds, 4),
+    (Response::RefuseNewcomers, 2),
+];
+
+/// If many of a node's worlds are late, its processors are full.
 #[derive(Default)]
-pub(super) struct LateWorlds {
+pub(super) struct LateWorlds([Census; NODE_RESPONSES.len()]);
+
+/// The worlds that have had changes in one response's present period.
+#[derive(Default)]
+struct Census {
     began_at: Moment,
     counted: usize,
     late: usize,
@@ -54,7 +65,9 @@ impl Lag {
         for (since, response) in self.late_since.iter_mut().zip(RESPONSES) {
             let lag = match response {
                 // A long tick is as long on a node that has room.
-                Response::RefuseNewcomers => wait.saturating_sub(ran_for),
+                Response::SpaceWritesForWorlds | Response::RefuseNewcomers => {
+                    wait.saturating_sub(ran_for)
+                }
                 _ => wait,
             };
             *since = (lag > tuning.lag_for(response)).then(|| since.unwrap_or(now));
@@ -85,18 +98,26 @@ impl Lag {
 }
 
 impl LateWorlds {
-    /// Returns whether a period has ended in which most worlds were late.
-    fn count(&mut self, lag: &mut Lag, tuning: &Tuning, now: Moment) -> bool {
-        let mut is_full = false;
-        if now >= self.began_at + tuning.patience_for(Response::RefuseNewcomers) {
-            is_full = self.late >= LEAST_LATE_WORLDS && self.late * 2 > self.counted;
-            (self.began_at, self.counted, self.late) = (now, 0, 0);
-        }
-        if std::mem::replace(&mut lag.counted_at, self.began_at) != self.began_at {
-            self.counted += 1;
-            self.late += usize::from(lag.calls_for(Response::RefuseNewcomers, Moment(0), tuning));
-        }
-        is_full
+    /// Returns, for each of the node's responses, whether a period has ended that calls for it.
+    fn count(
+        &mut self,
+        lag: &mut Lag,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> [bool; NODE_RESPONSES.len()] {
+        std::array::from_fn(|place| {
+            let (census, (response, parts)) = (&mut self.0[place], NODE_RESPONSES[place]);
+            let mut is_due = false;
+            if now >= census.began_at + tuning.patience_for(response) {
+                is_due = census.late >= LEAST_LATE_WORLDS && census.late * parts > census.counted;
+                (census.began_at, census.counted, census.late) = (now, 0, 0);
+            }
+            if std::mem::replace(&mut lag.counted_at[place], census.began_at) != census.began_at {
+                census.counted += 1;
+                census.late += usize::from(lag.calls_for(response, Moment(0), tuning));
+            }
+            is_due
+        })
     }
 }
 
@@ -109,7 +130,11 @@ impl Gateway {
         );
         let (lag, since) = (&mut route.lag, advance.waiting_since);
         let standing_wait = lag.add(now.since(since), advance.ran_for, tuning, now);
-        if self.late_worlds.count(lag, tuning, now) {
+        let [must_space, is_full] = self.late_worlds.count(lag, tuning, now);
+        if must_space {
+            self.process.waiting_writes.on_late_worlds();
+        }
+        if is_full {
             self.process.entrance.on_full(tuning, now);
         }
         route.admission.on_advance(lag, tuning, now);
@@ -155,19 +180,27 @@ mod tests {
     }
 
     /// So many of 20 worlds wait 30 ms for so many milliseconds, and otherwise 1.
-    fn is_ever_full(late_worlds: usize, late_for: u32) -> bool {
+    fn ever_calls_for(response: usize, late_worlds: usize, late_for: u32) -> bool {
         let (mut worlds, tuning) = (LateWorlds::default(), Tuning::default());
         let mut lags: [Lag; 20] = Default::default();
         (0..3000).any(|ms| {
             let (world, now) = (ms as usize % 20, Moment(0) + MS * ms);
             let is_late = world < late_worlds && ms < late_for;
             lags[world].add(if is_late { MS * 30 } else { MS }, MS, &tuning, now);
-            worlds.count(&mut lags[world], &tuning, now)
+            worlds.count(&mut lags[world], &tuning, now)[response]
         })
     }
 
     #[test]
+    fn watchers_are_slowed_sooner_and_for_fewer_late_worlds_than_newcomers_are_refused_for() {
+        let ever_spaces = |worlds, ms| ever_calls_for(0, worlds, ms);
+        assert!(ever_spaces(6, 3000) && ever_spaces(20, 300));
+        assert!(!ever_spaces(3, 3000) && !ever_spaces(20, 90));
+    }
+
+    #[test]
     fn a_node_is_full_only_if_most_of_its_worlds_stay_late() {
+        let is_ever_full = |worlds, ms| ever_calls_for(1, worlds, ms);
         assert!(is_ever_full(15, 3000));
         assert!(!is_ever_full(5, 3000));
         assert!(!is_ever_full(20, 450));

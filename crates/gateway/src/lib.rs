@@ -267,9 +267,7 @@ impl Gateway {
             ToGateway::Switched(switch)
                 if switch.catalog_version < self.routes.get(world).catalog_version => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
-            ToGateway::Invited(to, invitation, left) => {
-                self.on_invited(world, to, invitation, &left)
-            }
+            ToGateway::Invited(invited) => self.on_invited(world, &invited),
             ToGateway::Upgrade(standing) => self.with_api(|api| api.on_upgrade(world, standing)),
             ToGateway::Advanced(advance) => {
                 self.prefetch_recipients(&advance.notices);

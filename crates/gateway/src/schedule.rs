@@ -36,6 +36,8 @@ pub(super) struct Schedule {
     least_interval: Duration,
     /// In the node's other gateways, at the last poll.
     waiting_elsewhere: usize,
+    /// How many writes this one has ever made.
+    pub writes: u64,
     urgent: Vec<usize>,
     /// Those that had been quiet. Company is unlikely to come, so they wait only for the replies.
     lonely: VecDeque<usize>,
@@ -55,6 +57,7 @@ impl Schedule {
             is_batching: false,
             least_interval: Duration::ZERO,
             waiting_elsewhere: 0,
+            writes: 0,
             urgent: Vec::new(),
             lonely: VecDeque::new(),
             later: BinaryHeap::new(),
@@ -124,6 +127,7 @@ impl Schedule {
     /// Tells the other gateways how many writes wait here, and learns how many wait there.
     pub(super) fn compare_loads(&mut self, gateway: GatewayId, node: &WaitingWrites) {
         node.set(gateway, self.waiting());
+        node.set_writes(gateway, self.writes);
         self.waiting_elsewhere = node.elsewhere(gateway);
         self.is_batching = node.is_batching();
         self.least_interval = node.write_spacing();

@@ -53,7 +53,7 @@ impl Gateway {
             self.tell_view_actor(world, ToViews::GatewayFull);
         }
         if is_swamped {
-            (self.process.entrance).on_full(&self.process.config.tuning, self.now);
+            (self.process.entrance).on_overrun(&self.process.config.tuning, self.now);
             self.shed();
         }
     }

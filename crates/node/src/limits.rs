@@ -363,6 +363,8 @@ pub(crate) const MATCHES_PER_LIST: usize = 4096;
 pub(crate) const ERASING_JOBS: usize = 6;
 pub(crate) const MATCHES_PER_ERASING_JOB: usize = 4;
 
+/// The disk of a node that is short of processor time gets this many of `Tuning::disk_stall`.
+pub(crate) const LATE_DISK_FACTOR: u32 = 4;
 /// A link's round trip is the least of so many pings in a row.
 pub(crate) const PINGS_PER_PERIOD: u32 = 5;
 /// A queue that is long drops packets, and TCP waits ever longer to send one again. So a link may be silent for this
@@ -377,6 +379,13 @@ pub(crate) const PATH_DRIFT_DIVISOR: u32 = 1000;
 /// The bounds on the time between two writes to a watcher, while the network is full.
 pub(crate) const LEAST_WRITE_SPACING: Duration = Duration::from_millis(50);
 pub(crate) const MAX_WRITE_SPACING: Duration = Duration::from_millis(500);
+/// It is at least this many times the queue. One that has grown long at once means that much has to go.
+pub(crate) const SPACING_PER_QUEUE: u32 = 2;
+/// A node that has met its limit twice keeps to this share of the writes that it was then making...
+pub(crate) const WRITE_LIMIT_SHARE: f64 = 0.8;
+/// ...for the first of these times. That doubles whenever it meets the limit again, up to the second.
+pub(crate) const LIMIT_MEMORY: (Duration, Duration) =
+    (Duration::from_secs(10), Duration::from_secs(40));
 /// While there is no queue, it shrinks at the rate that would end it in this time, and so by half in 2 s.
 pub(crate) const SPACING_DECAY_TIME: Duration = Duration::from_secs(3);
 /// Writes to a peer are spaced by one part in this many of that. A call waits for up to four of them.

@@ -15,3 +15,4 @@ pub mod process;
 pub mod signal;
 #[cfg(unix)]
 mod signal_handlers;
+pub mod tcp;

@@ -62,6 +62,10 @@ pub trait Host {
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether a peer is up, and fit to take on a primary's work.
     fn is_willing_to_lead(&self, node: NodeId) -> bool;
+    /// Whether a peer is up, and its disk would take a vote.
+    fn can_vote(&self, node: NodeId) -> bool {
+        self.is_willing_to_lead(node)
+    }
     /// Where else to look for a primary, since a copy that has been away has an old configuration.
     fn likely_voters(&self) -> Vec<NodeId>;
     /// The voters that the directory lists, unless it has yet to hear of the configuration at this entry.

@@ -36,7 +36,7 @@ impl Group {
     fn judge(&self, host: &impl Host) -> Option<Obstacle> {
         let lost = self.lost_seats(host);
         // A vote must be flushed, so a node whose disk has stalled is of no more use than one that is away.
-        let can_vote = |node| node == self.life.node || host.is_willing_to_lead(node);
+        let can_vote = |node| node == self.life.node || host.can_vote(node);
         let is_absent = |seat: &VoterId| !can_vote(seat.node) && !lost.contains(&seat.disk);
         let mut absent = self
             .configuration

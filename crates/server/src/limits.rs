@@ -82,6 +82,11 @@ pub(crate) const STRANGER_BURST: u32 = 128;
 pub(crate) const STRANGER_SHARES: u32 = 8;
 /// The connections that are taken from the peer port before the replicator gets another turn.
 pub(crate) const PEER_ACCEPTS_PER_TURN: usize = 16;
+/// The network is taken to be full if, in this time, one link to a peer in so many has lost a packet...
+pub(crate) const LOSS_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const LOSSY_LINKS_DIVISOR: usize = 3;
+/// ...and together they have lost one packet in this many.
+pub(crate) const PACKETS_PER_LOSS: u64 = 200;
 /// How often missing peers are dialled and quiet links are checked.
 pub(crate) const LINK_UPKEEP: Duration = Duration::from_millis(25);
 /// How long a node leaves the dialling to a peer with a higher id.

@@ -132,6 +132,7 @@ impl Settings {
             tuning: Tuning {
                 // A run does not last for minutes.
                 settling_time: Duration::ZERO,
+                least_stay: LEAST_STAY,
                 ..Tuning::default()
             },
             odd_node: None,
@@ -214,10 +215,14 @@ impl Settings {
     }
 }
 
+/// A run does not last for the usual minute.
+const LEAST_STAY: Duration = Duration::from_secs(2);
+
 fn nearly_usual(usual: Tuning) -> Tuning {
     Tuning {
         repair_grace: Duration::from_secs(3),
         settling_time: Duration::from_secs(3),
+        least_stay: LEAST_STAY,
         token_lease: usual.peer_timeout * 2,
         ..usual
     }
@@ -307,6 +312,7 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
     let batching_worlds = dice.within(0..=2);
     Tuning {
         spare_players: 1,
+        least_stay: LEAST_STAY,
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
         // So that a few players fill a node, in some runs.

@@ -36,6 +36,8 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// How long the cluster is watched while it is calm, and how often that is tried.
 const CALM_SECONDS: u32 = 4;
 const CALM_TRIES: u32 = 60;
+/// How often the network's counts are read.
+const SAMPLING: Duration = Duration::from_millis(250);
 const SPACING_METRIC: &str = "reprise_write_spacing_seconds ";
 
 /// Banks on a routed cluster, and their players.
@@ -200,7 +202,11 @@ impl Site {
     /// Lets time pass, and collects what the players have written down. Returns when it began.
     fn watch(&mut self, length: Duration) -> Moment {
         let start = clock::now();
-        sleep(length);
+        while clock::now() < start + length {
+            sleep((start + length).since(clock::now()).min(SAMPLING));
+            let traffic = self.network.traffic().ok();
+            (self.tally.traffic).extend(traffic.map(|it| (clock::now(), it)));
+        }
         let notes = self.swarms.iter().flat_map(Swarm::take_notes);
         notes.for_each(|it| self.tally.merge(it));
         start

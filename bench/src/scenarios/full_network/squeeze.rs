@@ -28,6 +28,9 @@ pub(crate) struct Plan {
     /// Runs only this half
     #[arg(long, value_parser = ["world", "fleet"])]
     only: Option<String>,
+    /// The one world's caps, in percent of what it needs
+    #[arg(long, value_delimiter = ',', default_value = "80,60")]
+    caps: Vec<u8>,
 }
 
 impl Plan {
@@ -37,7 +40,7 @@ impl Plan {
             format!("squeeze: {players} players 30 ms away, over TLS, behind queues of 100 ms");
         let mut report = Report::new(title, seed, Findings::default(), 0.0);
         if self.only.as_deref() != Some("fleet") {
-            squeeze_a_world(options, players, seed, &mut report)?;
+            squeeze_a_world(options, &self.caps, players, seed, &mut report)?;
         }
         if self.only.as_deref() != Some("world") {
             upset_a_fleet(options, players, seed, &mut report)?;
@@ -52,7 +55,13 @@ fn length(options: &Options) -> Duration {
     Duration::from_secs(options.seconds.unwrap_or(SECONDS))
 }
 
-fn squeeze_a_world(options: &Options, players: u32, seed: u64, report: &mut Report) -> Result<()> {
+fn squeeze_a_world(
+    options: &Options,
+    percents: &[u8],
+    players: u32,
+    seed: u64,
+    report: &mut Report,
+) -> Result<()> {
     let size = Size {
         nodes: 3,
         most_nodes: 3,
@@ -62,7 +71,7 @@ fn squeeze_a_world(options: &Options, players: u32, seed: u64, report: &mut Repo
     let mut site = Site::open(options, &size, seed)?;
     let calm = site.begin(players)?;
     let mut caps = Vec::new();
-    for percent in [80, 60] {
+    for &percent in percents {
         if !caps.is_empty() {
             site.watch(REST);
         }
@@ -75,7 +84,8 @@ fn squeeze_a_world(options: &Options, players: u32, seed: u64, report: &mut Repo
         caps.push((percent, start..start + length(options), clock::now()));
         site.cap(None)?;
     }
-    let router_late_ms = site.network.traffic()?.late_s * 1000.0;
+    let router_late_ms =
+        (site.tally.traffic.iter()).fold(0.0, |most, it| it.1.late_s.max(most)) * 1000.0;
     report.add_findings(&site.finish()?);
 
     report.heading("One world on three nodes");
@@ -101,7 +111,7 @@ fn squeeze_a_world(options: &Options, players: u32, seed: u64, report: &mut Repo
     report.add(
         "moves_per_player",
         moves as f64 / f64::from(players),
-        "under both caps",
+        "under all the caps",
     );
     report.add(
         "router_late_ms",

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use reprise_harness::{HostTraffic, Traffic};
 use reprise_types::Moment;
 
 use crate::clock::Window;
@@ -33,6 +34,8 @@ pub(super) struct Tally {
     /// From then until they were welcomed again.
     pub(super) absences: Vec<(Account, Window)>,
     pub(super) wrongs: Vec<String>,
+    /// What had crossed the network at some moments.
+    pub(super) traffic: Vec<(Moment, Traffic)>,
     totals: BTreeMap<Account, i64>,
 }
 
@@ -104,6 +107,20 @@ impl Tally {
         last_upset.map_or(0, |it| it + 1)
     }
 
+    /// How fast one of the network's counts rose in a window: at the busiest node, and at the players' host.
+    fn per_s(&self, window: &Window, count: fn(&HostTraffic) -> u64) -> (u64, u64) {
+        let at = |moment| self.traffic.iter().find(|it| it.0 >= moment);
+        let Some((first, last)) = at(window.start).zip(at(window.end).or(self.traffic.last()))
+        else {
+            return (0, 0);
+        };
+        let seconds = last.0.since(first.0).as_secs_f64().max(0.1);
+        let hosts = first.1.hosts.iter().zip(&last.1.hosts);
+        let mut rates = hosts.map(|(a, b)| ((count(b) - count(a)) as f64 / seconds) as u64);
+        let players = rates.next_back().unwrap_or(0);
+        (rates.max().unwrap_or(0), players)
+    }
+
     /// Adds a row for each slice of a phase, and the reasons for its moves.
     pub(super) fn describe(
         &self,
@@ -129,6 +146,11 @@ impl Tally {
                 ("reply_p99_ms", replies.percentile_ms(99.0).into()),
                 ("watcher_p99_ms", watchers.percentile_ms(99.0).into()),
                 ("moves", self.moves_in(&it).into()),
+                ("sent", self.per_s(&it, |it| it.packets).0.into()),
+                ("to_peers", self.per_s(&it, |it| it.peer_packets).0.into()),
+                ("dropped", self.per_s(&it, |it| it.dropped).0.into()),
+                ("players_sent", self.per_s(&it, |it| it.packets).1.into()),
+                ("dials", self.per_s(&it, |it| it.connections).1.into()),
             ];
             report.add_row("timeline", row);
         }

@@ -44,6 +44,8 @@ pub(super) struct Matches {
     /// Whether this copy has had a request that the primary has not been told of.
     has_untold_request: bool,
     telling: Retry,
+    /// Until when some player whom this node has told to wait may still come back.
+    awaited_until: Option<Moment>,
     /// The matches that are waiting for this world's rows, each with its primary and when that gives up.
     loans: BTreeMap<WorldId, (NodeId, Moment, Pending<Steps>)>,
 }
@@ -73,7 +75,19 @@ impl Matches {
         self.has_untold_request = true;
     }
 
+    /// A full node has told a player to come back after so long.
+    pub(super) fn on_waiting_player(&mut self, wait: Duration, context: &Context<'_>) {
+        let until = context.now() + wait + context.tuning().request_timeout;
+        self.awaited_until = self.awaited_until.max(Some(until));
+    }
+
     fn tell_of_requests(&mut self, primary: Option<NodeId>, context: &mut Context<'_>) {
+        if self.awaited_until.is_some() {
+            reached("node: a waiting player keeps a match from expiring");
+            self.on_request();
+            self.awaited_until.take_if(|it| *it <= context.now());
+            context.wake_after(context.tuning().input_retry);
+        }
         // A new primary starts its count afresh.
         let primary = primary.filter(|&it| it != context.config().node);
         self.has_untold_request &= primary.is_some();

@@ -1,9 +1,6 @@
 //! Which part of a copy each peer's message is for.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-
-use reprise_actor::{Mail, Report, ToGateway};
+use reprise_actor::{Mail, Report};
 use reprise_replication::Need;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
@@ -82,9 +79,8 @@ impl WorldCopy {
             Message::Replaying => self.service.comeback.on_replaying_peer(context),
             Message::Slow => self.spread.on_slow_peer(from, context),
             Message::Invite(invitation) => {
-                let left = Arc::new(AtomicUsize::new(invitation.players));
-                let news = || ToGateway::Invited(from, invitation, left.clone());
-                (context.host.process).tell_gateways(context.world, context.effects, news);
+                let primary = self.group.primary();
+                (self.spread).on_invited(from, invitation, primary, &self.delivery, context);
             }
             Message::Snapshot(SnapshotMessage::Offer { history, .. })
                 if !self.group.may_borrow_from(history) => {}

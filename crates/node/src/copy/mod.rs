@@ -206,6 +206,7 @@ impl WorldCopy {
             ToReplicator::Trace(gateway, at) => self.intake.in_flight.trace(gateway, at),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Use => self.matches.on_request(),
+            ToReplicator::Awaited(wait) => self.matches.on_waiting_player(wait, context),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
                 wait,
@@ -543,8 +544,12 @@ impl WorldCopy {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
             context.request(HostRequest::Directory(DirectoryNews::StuckSince(since)));
         }
+        // A primary that stutters gives way only to a voter that does not, or the lead would go round and round.
+        let only_stutters = self.group.is_primary()
+            && context.host.is_able_to_lead()
+            && !context.host.is_willing_to_lead();
         // A copy without a state still logs and votes, since the others may need it to.
-        let is_willing = context.host.is_willing_to_lead()
+        let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
             && !is_straggling
             && !self.would_hold_up_messages(context);
@@ -554,6 +559,14 @@ impl WorldCopy {
             .any(|it| !context.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
+        if only_stutters && self.group.is_primary() {
+            let is_steady = |&it: &NodeId| context.host.peers.is_steady(it);
+            let steady = Vec::from_iter(context.other_voters().filter(is_steady));
+            if let Some(place) = (context.world.0 as usize).checked_rem(steady.len()) {
+                reached("node: a primary that stutters gives way");
+                self.group.transfer(Some(steady[place]), context);
+            }
+        }
         self.begin_era(context);
     }
 

@@ -8,13 +8,17 @@
 //!
 //! A small world is the exception, while its primary's node is [batching](crate::host::activity). That primary
 //! *gathers* the players from the other voters, which then need no views, and can go on [standby](crate::commit::standby).
+//!
+//! Whatever goes wrong with those rules, the node that has a player bounds what they cost: one who has moved stays for
+//! `Tuning::least_stay`. Only a copy that has just started is given players sooner, once for each process.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_actor::{Invitation, Response};
+use reprise_actor::{Invitation, Invited, Response, ToGateway};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, NodeId};
+use reprise_types::{BootId, Moment, NodeId};
 
 use crate::commit::apply_lag::is_behind;
 use crate::commit::delivery::Delivery;
@@ -33,15 +37,21 @@ const RECOVERY_ROUNDS: u32 = 30;
 const INVITED_DIVISOR: usize = 64;
 /// A peer may have one in this many more players than this copy, besides `Tuning::spare_players`.
 const TOLERATED_DIVISOR: usize = 8;
-/// A primary gathers at most this many players from each voter in one round.
-const GATHERED_PER_ROUND: usize = 64;
+/// In one round a primary gathers one in this many of the world's players from each voter, or so many if that is more.
+/// All of a node's worlds may gather at once, and each move is a handshake.
+const GATHERED_DIVISOR: usize = 32;
+const LEAST_GATHERED: usize = 2;
 /// It gathers none for this long after it has been slow, and pauses for up to as long while none come.
 const GATHERING_PAUSE: Duration = Duration::from_secs(10);
 /// A gathered world is spread again once it has one in this many more players than a primary gathers.
 const GATHERED_SLACK_DIVISOR: usize = 4;
+/// How long a copy that has just started has to get its share, from its first invitation.
+const FILLING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Spread {
+    /// For each peer that has invited some, its process and when that first did.
+    inviters: BTreeMap<NodeId, (Option<BootId>, Moment)>,
     slow_until: BTreeMap<NodeId, Moment>,
     is_gateway_slow: bool,
     recovered_at: Option<Moment>,
@@ -65,6 +75,32 @@ impl Spread {
         self.slow_until.insert(peer, until);
     }
 
+    pub(crate) fn on_invited(
+        &mut self,
+        to: NodeId,
+        invitation: Invitation,
+        primary: Option<NodeId>,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        let (boot, now) = (context.host.peers.boot(to), context.now());
+        let first = self.inviters.entry(to).or_insert((boot, now));
+        if first.0 != boot {
+            *first = (boot, now);
+        }
+        let is_filling = now < first.1 + FILLING_TIME
+            && players(delivery) > most_gathered(primary.or(Some(to)), context)
+            && players_at(to, delivery, context) < invitation.out_of;
+        let invited = Arc::new(Invited {
+            to,
+            invitation,
+            least_stay: context.tuning().least_stay * u32::from(!is_filling),
+            left: invitation.players.into(),
+        });
+        let news = || ToGateway::Invited(invited.clone());
+        (context.host.process).tell_gateways(context.world, context.effects, news);
+    }
+
     pub(crate) fn on_slow_gateway(&mut self) {
         self.is_gateway_slow = true;
     }
@@ -86,8 +122,12 @@ impl Spread {
         if self.recovered_at.is_some_and(|at| now < at) {
             self.slow_until.clear();
         }
-        // Each move costs packets, and each player whom it brings costs more.
-        let has_room = context.host.peers.write_spacing().is_zero();
+        // Each move costs packets, and each player whom it brings costs more. But gathering saves more than it costs.
+        let spacing = context.host.peers.write_spacing();
+        let has_room = spacing
+            <= context
+                .tuning()
+                .lag_for(Response::RefuseNewcomersForSpacing);
         self.prompt_since =
             (is_serving && !is_slow && has_room).then(|| self.prompt_since.unwrap_or(now));
 
@@ -102,7 +142,7 @@ impl Spread {
         let Some(since) = self.prompt_since else {
             return;
         };
-        let total: usize = delivery.progress().processes.iter().map(|it| it.2).sum();
+        let total = players(delivery);
         if own == total {
             self.gathering.away = 0;
             return;
@@ -116,6 +156,7 @@ impl Spread {
         } else if let Some((peer, invitation)) = self.plan(own, is_gathered, delivery, context)
             && context.has_come(since + round * PROMPT_ROUNDS)
             && self.begin_round(context)
+            && spacing.is_zero()
             && !planted("invite-no-one")
         {
             reached("node: a copy invites a peer's players");
@@ -152,8 +193,7 @@ impl Spread {
         };
         let (spare, peer, out_of) = processes.iter().filter_map(spare).max()?;
 
-        let total: usize = processes.iter().map(|&(.., players)| players).sum();
-        let players = spare.min(total.div_ceil(INVITED_DIVISOR));
+        let players = spare.min(players(delivery).div_ceil(INVITED_DIVISOR));
         Some((peer, Invitation { players, out_of }))
     }
 }
@@ -179,8 +219,11 @@ impl Gathering {
         self.next_at = context.wake_after(pause.min(GATHERING_PAUSE));
 
         reached("node: a primary gathers a small world's players");
+        let most = players(delivery)
+            .div_ceil(GATHERED_DIVISOR)
+            .max(LEAST_GATHERED);
         for (peer, out_of) in counts.into_iter().filter(|it| it.1 > 0) {
-            let players = out_of.min(GATHERED_PER_ROUND);
+            let players = out_of.min(most);
             context.send(peer, Message::Invite(Invitation { players, out_of }));
         }
     }
@@ -203,6 +246,10 @@ fn most_gathered(primary: Option<NodeId>, context: &Context<'_>) -> usize {
 /// Long enough for the players who were last invited to have arrived.
 fn round(context: &Context<'_>) -> Duration {
     context.tuning().peer_timeout
+}
+
+fn players(delivery: &Delivery) -> usize {
+    delivery.progress().processes.iter().map(|it| it.2).sum()
 }
 
 fn players_at(node: NodeId, delivery: &Delivery, context: &Context<'_>) -> usize {

@@ -406,6 +406,10 @@ impl reprise_replication::Host for Context<'_> {
         self.host.peers.is_willing_to_lead(node)
     }
 
+    fn can_vote(&self, node: NodeId) -> bool {
+        self.host.peers.can_vote(node)
+    }
+
     fn likely_voters(&self) -> Vec<NodeId> {
         self.host.likely_voters(self.world)
     }

@@ -144,10 +144,11 @@ impl Host {
     }
 
     pub(crate) fn is_willing_to_lead(&self) -> bool {
-        !self.is_leaving
-            && !self.fullness.is_on_ballast
-            && !self.disk.is_stalled()
-            && !self.stutter.is_outpaced()
+        self.is_able_to_lead() && !self.stutter.is_outpaced()
+    }
+
+    pub(crate) fn is_able_to_lead(&self) -> bool {
+        !self.is_leaving && !self.fullness.is_on_ballast && !self.disk.is_stalled()
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

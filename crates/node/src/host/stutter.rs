@@ -15,9 +15,14 @@ const BAD_WINDOWS: u32 = 3;
 const UNFIT_FOR: Duration = Duration::from_secs(10);
 /// No peer gives way to it for this long, so that load which follows the primary does not go round and round.
 const SUSPECT_FOR: Duration = Duration::from_secs(120);
+/// The process is late while its pings leave this late, on average over about so many. None counts for more than the third.
+const LATENESS: Duration = Duration::from_millis(4);
+const AVERAGED_PINGS: u32 = 16;
+const LONGEST_COUNTED: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 pub(crate) struct Stutter {
+    lateness: Duration,
     window_began: Option<Moment>,
     lost: Duration,
     bad_windows: u32,
@@ -27,7 +32,7 @@ pub(crate) struct Stutter {
 }
 
 impl Stutter {
-    /// Pings that were `due` leave `now`. Hold-ups that every peer shares are no reason for an election.
+    /// Pings that were `due` leave `now`. Hold-ups that most peers share are no reason for an election.
     pub(crate) fn observe(
         &mut self,
         due: Moment,
@@ -35,6 +40,9 @@ impl Stutter {
         has_steady_peer: impl FnOnce() -> bool,
     ) {
         self.lost += now.since(due);
+        self.lateness = (self.lateness * (AVERAGED_PINGS - 1)
+            + now.since(due).min(LONGEST_COUNTED))
+            / AVERAGED_PINGS;
         let length = now.since(*self.window_began.get_or_insert(now));
         if length >= WINDOW {
             let is_bad = std::mem::take(&mut self.lost) > length / BAD_SHARE;
@@ -52,12 +60,17 @@ impl Stutter {
         self.outpaced_at = self.is_outpaced.then_some(now).or(self.outpaced_at);
     }
 
+    /// Whether it has been held up again and again in the last moments, so that it should do less.
+    pub(crate) fn is_late(&self) -> bool {
+        self.lateness > LATENESS
+    }
+
     /// Whether a peer would make a better primary.
     pub(crate) fn is_outpaced(&self) -> bool {
         self.is_outpaced
     }
 
-    /// Whether it should be given no more worlds to lead. Hold-ups that every peer shares are no reason, or the leads
+    /// Whether it should be given no more worlds to lead. Hold-ups that most peers share are no reason, or the leads
     /// of a busy fleet would never be evened out.
     pub(crate) fn is_struggling(&self, has_steady_peer: bool, now: Moment) -> bool {
         self.bad_windows > 0 && has_steady_peer
@@ -113,6 +126,16 @@ mod tests {
                 assert_eq!(is_struggling, has_steady_peer);
             }
         }
+    }
+
+    #[test]
+    fn a_process_is_late_long_before_it_gives_way_but_not_for_one_pause() {
+        let mut process = Process::default();
+        process.run(1, 1000, true);
+        assert!(!process.0.is_late());
+        assert!(!process.run(15, 10, true) && process.0.is_late());
+        process.run(15, 1, true);
+        assert!(!process.0.is_late());
     }
 
     #[test]

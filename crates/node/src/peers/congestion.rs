@@ -1,8 +1,11 @@
-//! Sending fewer packets when this node's network is full.
+//! Writing less often when this node's network or its processors are full.
 //!
-//! Pings cross the same queues as players' packets. A queue on one link may be that peer's, but one on every link is
-//! this node's own. While there is one, the least time between two writes to a watcher grows, and it then shrinks
-//! slowly. A replicator that is short of processor time delays every ping too, and gains as much by that.
+//! Pings cross the same queues as players' packets. A queue on one link may be that peer's, but one on nearly every link
+//! is this node's own. A node is also *strained* by a short queue that drops packets, and by full processors, of which
+//! writes take much. While any of those lasts, the least time between two writes to a watcher grows. It then shrinks.
+//!
+//! That alone would find the limit every few seconds, each time with a queue. So a node that meets it twice remembers
+//! how many writes it was making, and stays below that for a while.
 
 use std::time::Duration;
 
@@ -10,38 +13,160 @@ use reprise_actor::{Response, Tuning};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::{LEAST_WRITE_SPACING, MAX_WRITE_SPACING, PINGS_PER_PERIOD, SPACING_DECAY_TIME};
+use crate::limits::{
+    LEAST_WRITE_SPACING, LIMIT_MEMORY, MAX_WRITE_SPACING, PINGS_PER_PERIOD, SPACING_DECAY_TIME,
+    SPACING_PER_QUEUE, WRITE_LIMIT_SHARE,
+};
+
+/// How a node stands after one round of pings.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    /// Whether it is short of processor time, or loses packets.
+    pub is_strained: bool,
+    /// How often it has ever written to a client, or `None` if it has too few players for that to matter.
+    pub writes: Option<u64>,
+}
 
 #[derive(Default)]
 pub(super) struct Congestion {
     spacing: Duration,
-    /// The shortest that the queue has been since the last step.
+    /// What `spacing` may come to. Less is given up for a strain, which may have another cause.
+    longest: Duration,
+    period: Period,
+    /// Smoothed over a few periods.
+    writes_per_s: f64,
+    /// The last period's queue, if anything lagged then.
+    last_lag: Option<Duration>,
+    limit: Option<Limit>,
+}
+
+#[derive(Default)]
+struct Period {
+    began_at: Moment,
+    writes: Option<u64>,
     least_queue: Option<Duration>,
-    step_at: Moment,
+    is_strained: bool,
+}
+
+/// The rate of writes at which a lag last began.
+#[derive(Clone, Copy)]
+struct Limit {
+    writes_per_s: f64,
+    lagged_at: Moment,
+    /// How long the node keeps below it. One lag may be chance, and earns none.
+    memory: Duration,
+}
+
+impl Limit {
+    /// A lag at well below the known limit is not of this node's making, or the limit has changed.
+    fn after(earlier: Option<Self>, writes_per_s: f64, now: Moment) -> Self {
+        let (shortest, longest) = LIMIT_MEMORY;
+        let is_confirmed = |it: &Self| {
+            now < it.lagged_at + it.memory + shortest
+                && (it.memory.is_zero()
+                    || writes_per_s > it.writes_per_s * WRITE_LIMIT_SHARE.sqrt())
+        };
+        let memory = (earlier.filter(is_confirmed)).map_or(Duration::ZERO, |it| {
+            (it.memory * 2).clamp(shortest, longest)
+        });
+        Self {
+            writes_per_s,
+            lagged_at: now,
+            memory,
+        }
+    }
+
+    /// It rises slowly to the limit, which it reaches as the memory ends.
+    fn allowed_per_s(&self, now: Moment) -> Option<f64> {
+        let age = now.since(self.lagged_at);
+        let faded = (age < self.memory).then(|| age.div_duration_f64(self.memory))?;
+        Some(self.writes_per_s * (WRITE_LIMIT_SHARE + (1.0 - WRITE_LIMIT_SHARE) * faded * faded))
+    }
 }
 
 impl Congestion {
-    /// Every link has a queue of at least this. Returns whether the spacing has changed.
-    pub(super) fn review(&mut self, queue: Duration, tuning: &Tuning, now: Moment) -> bool {
-        let least = self.least_queue.take().map_or(queue, |it| it.min(queue));
-        if now < self.step_at {
-            self.least_queue = Some(least);
+    /// Nearly every link has a queue of at least this. Returns whether the spacing has changed.
+    pub(super) fn review(
+        &mut self,
+        queue: Duration,
+        load: Load,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> bool {
+        let queue = self.period.least_queue.map_or(queue, |it| it.min(queue));
+        let is_strained = self.period.is_strained || load.is_strained;
+        let (length, period) = (
+            now.since(self.period.began_at),
+            tuning.ping_interval * PINGS_PER_PERIOD,
+        );
+        if length < period {
+            (self.period.least_queue, self.period.is_strained) = (Some(queue), is_strained);
             return false;
         }
-        let period = tuning.ping_interval * PINGS_PER_PERIOD;
-        self.step_at = now + period;
-        let spacing = if least > tuning.lag_for(Response::SpaceWrites) {
-            reached("node: a full network spaces writes out");
-            (self.spacing * 3 / 2).clamp(LEAST_WRITE_SPACING, MAX_WRITE_SPACING)
-        } else {
-            let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
-            let less = self.spacing - self.spacing / periods as u32;
-            less * u32::from(less >= LEAST_WRITE_SPACING / 2)
+        if let Some((before, after)) = self.period.writes.zip(load.writes) {
+            let per_s = after.saturating_sub(before) as f64 / length.as_secs_f64();
+            self.writes_per_s += (per_s - self.writes_per_s) / 3.0;
+        }
+        self.period = Period {
+            began_at: now,
+            writes: load.writes,
+            ..Period::default()
         };
+
+        let is_queueing = queue > tuning.lag_for(Response::SpaceWrites);
+        let lag = (is_queueing || is_strained).then_some(queue * u32::from(is_queueing));
+        let last_lag = std::mem::replace(&mut self.last_lag, lag);
+        let spacing = match lag {
+            Some(queue) => self.grow(queue, last_lag, tuning, now),
+            None => self.settle(period, now),
+        };
+        self.limit = self.limit.filter(|_| load.writes.is_some());
         std::mem::replace(&mut self.spacing, spacing) != spacing
     }
 
-    /// It is zero while the network has room.
+    /// `queue` is zero if there is only a strain.
+    fn grow(
+        &mut self,
+        queue: Duration,
+        last_lag: Option<Duration>,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Duration {
+        match &mut self.limit {
+            Some(limit) if last_lag.is_some() => limit.lagged_at = now,
+            limit => *limit = Some(Limit::after(*limit, self.writes_per_s, now)),
+        }
+        self.longest = match queue.is_zero() {
+            true => {
+                reached("node: a strained node spaces writes out");
+                (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing)
+            }
+            false => {
+                reached("node: a full network spaces writes out");
+                MAX_WRITE_SPACING
+            }
+        };
+        // A queue that is draining has been given enough.
+        if last_lag.is_some_and(|last| queue < last - last / 8) {
+            return self.spacing;
+        }
+        let spacing = (self.spacing * 3 / 2).max(queue * SPACING_PER_QUEUE);
+        spacing.clamp(LEAST_WRITE_SPACING, self.longest)
+    }
+
+    fn settle(&self, period: Duration, now: Moment) -> Duration {
+        let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
+        let step = self.spacing / periods as u32;
+        let allowed_per_s = self.limit.and_then(|it| it.allowed_per_s(now));
+        if allowed_per_s.is_some_and(|it| self.writes_per_s > it) {
+            reached("node: a node keeps below the writes that filled it");
+            return (self.spacing + step).clamp(LEAST_WRITE_SPACING / 2, self.longest);
+        }
+        let less = self.spacing - step;
+        less * u32::from(less >= LEAST_WRITE_SPACING / 2)
+    }
+
+    /// It is zero while the node has room.
     pub(super) fn spacing(&self) -> Duration {
         self.spacing
     }
@@ -51,33 +176,59 @@ impl Congestion {
 mod tests {
     use super::*;
 
+    /// What came of a minute's play, from its twentieth second on.
+    #[derive(Debug)]
+    struct Outcome {
+        /// The share of the link that was used.
+        used: f64,
+        /// The queues that were outlasted in one part in twenty of the time, and ever.
+        usual_queue: Duration,
+        longest_queue: Duration,
+        last_spacing: Duration,
+    }
+
     /// 500 players each hear 30 changes and make 2 calls a second, over a link of so many packets a second.
-    /// Returns the share of the link that was used, the longest queue once it has settled, and the last spacing.
-    fn play(packets_per_s: impl Fn(u32) -> f64) -> (f64, Duration, Duration) {
+    fn play(packets_per_s: impl Fn(u32) -> f64, is_strained: impl Fn(u32) -> bool) -> Outcome {
         let (mut congestion, tuning) = (Congestion::default(), Tuning::default());
         let (step, mut queue_s) = (tuning.ping_interval, 0.0);
-        let (mut used, mut longest_s) = (0.0, 0.0_f64);
+        let (mut used, mut queues, mut writes) = (0.0, Vec::new(), 0.0);
         for turn in 0..3000 {
             let spacing_s = congestion.spacing().as_secs_f64().max(1.0 / 30.0);
-            let load = 500.0 * (2.0 + 1.0 / spacing_s) / packets_per_s(turn / 50);
-            queue_s = (queue_s + (load - 1.0) * step.as_secs_f64()).clamp(0.0, 0.3);
+            let writes_per_s = 500.0 * (2.0 + 1.0 / spacing_s);
+            let share = writes_per_s / packets_per_s(turn / 50);
+            queue_s = (queue_s + (share - 1.0) * step.as_secs_f64()).clamp(0.0, 0.3);
+            writes += writes_per_s * step.as_secs_f64();
+            let load = Load {
+                is_strained: is_strained(turn),
+                writes: Some(writes as u64),
+            };
             let queue = Duration::from_secs_f64(queue_s);
-            congestion.review(queue, &tuning, Moment(0) + step * turn);
-            if turn >= 500 {
-                (used, longest_s) = (used + load / 2500.0, longest_s.max(queue_s));
+            congestion.review(queue, load, &tuning, Moment(0) + step * turn);
+            if turn >= 1000 {
+                used += share / 2000.0;
+                queues.push(queue);
             }
         }
-        let longest = Duration::from_secs_f64(longest_s);
-        (used, longest, congestion.spacing())
+        queues.sort();
+        Outcome {
+            used,
+            usual_queue: queues[1900],
+            longest_queue: queues[1999],
+            last_spacing: congestion.spacing(),
+        }
     }
 
     #[test]
-    fn a_network_that_carries_a_quarter_of_the_writes_is_well_used_and_its_queue_stays_short() {
-        let (used, longest, _) = play(|_| 4000.0);
-        assert!(
-            used > 0.6 && longest.as_millis() < 100,
-            "{used} {longest:?}"
-        );
+    fn a_full_network_settles_below_its_limit_and_seldom_has_a_queue() {
+        for packets_per_s in [3000.0, 4000.0, 8000.0, 12_000.0] {
+            let outcome = play(|_| packets_per_s, |_| false);
+            assert!(
+                outcome.used > 0.7
+                    && outcome.usual_queue.as_millis() < 20
+                    && outcome.longest_queue.as_millis() < 100,
+                "{packets_per_s}: {outcome:?}"
+            );
+        }
     }
 
     #[test]
@@ -93,7 +244,7 @@ mod tests {
             };
             let times = (0..).map(|turn| ping_interval * turn);
             for time in times.take_while(|it| it.as_secs() < 10) {
-                congestion.review(Duration::ZERO, &tuning, Moment(0) + time);
+                congestion.review(Duration::ZERO, Load::default(), &tuning, Moment(0) + time);
             }
             assert_eq!(congestion.spacing(), Duration::ZERO, "{ping_interval:?}");
         }
@@ -101,8 +252,21 @@ mod tests {
 
     #[test]
     fn no_write_is_held_back_on_a_network_that_has_room_or_has_it_again() {
-        assert_eq!(play(|_| 20_000.0).2, Duration::ZERO);
+        assert_eq!(play(|_| 20_000.0, |_| false).last_spacing, Duration::ZERO);
         let squeezed_at_first = |second| if second < 45 { 1000.0 } else { 20_000.0 };
-        assert_eq!(play(squeezed_at_first).2, Duration::ZERO);
+        let relieved = play(squeezed_at_first, |_| false);
+        assert_eq!(relieved.last_spacing, Duration::ZERO);
+    }
+
+    #[test]
+    fn a_strain_slows_watchers_but_never_enough_to_shut_newcomers_out() {
+        let refusing = Tuning::default().lag_for(Response::RefuseNewcomersForSpacing);
+        assert_eq!(play(|_| 20_000.0, |_| true).last_spacing, refusing);
+    }
+
+    #[test]
+    fn hiccups_that_are_not_of_a_nodes_making_do_not_add_up() {
+        let outcome = play(|_| 20_000.0, |turn| turn % 150 == 0);
+        assert!(outcome.used > 0.6, "{outcome:?}");
     }
 }

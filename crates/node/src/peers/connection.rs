@@ -3,6 +3,7 @@
 use reprise_types::{Moment, NodeId};
 
 use super::Peers;
+use super::message::Health;
 
 impl Peers {
     pub(crate) fn on_closed(&mut self, peer: NodeId) {
@@ -24,10 +25,25 @@ impl Peers {
         }
     }
 
-    /// Whether some peer could lead, and does not stutter.
-    pub(crate) fn any_is_steady(&self) -> bool {
-        (self.links.iter())
-            .any(|(&peer, link)| link.health.is_steady && self.is_willing_to_lead(peer))
+    /// Whether a peer could lead, and does not stutter.
+    pub(crate) fn is_steady(&self, peer: NodeId) -> bool {
+        self.is_willing_to_lead(peer) && self.links[&peer].health.is_steady
+    }
+
+    /// Whether that holds of half of the peers within reach. Otherwise the whole cluster is busy, and moving work
+    /// about would only add to it.
+    pub(crate) fn are_half_steady(&self) -> bool {
+        let up = || self.linked().filter(|&it| self.is_up(it));
+        let steady = up().filter(|&it| self.is_steady(it)).count();
+        steady > 0 && steady * 2 >= up().count()
+    }
+
+    /// Whether a peer can flush a vote. One that only stutters would rather not lead, and is as good a voter as any.
+    pub(crate) fn can_vote(&self, peer: NodeId) -> bool {
+        let only_stutters = |it: &Health| !it.is_steady && !it.is_disk_failing && !it.is_disk_full;
+        self.is_willing_to_lead(peer)
+            || self.is_up(peer)
+                && (self.links.get(&peer)).is_some_and(|it| only_stutters(&it.health))
     }
 
     /// Whether a message is taking long to come, so that an answer may be that one or be waiting behind it.

@@ -40,6 +40,7 @@ use reprise_types::{
 use self::assembly::Assembly;
 pub(crate) use self::assembly::Part;
 use self::chunking::ChunkedMessages;
+pub(crate) use self::congestion::Load;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;

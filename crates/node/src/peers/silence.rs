@@ -10,7 +10,7 @@ use std::time::Duration;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId};
 
-use super::{Link, Peers};
+use super::{Link, Load, Peers};
 use crate::limits::COMMON_WAIT_HALF_LIFE;
 
 impl Peers {
@@ -68,7 +68,7 @@ impl Peers {
     }
 
     /// Brings the spacing of writes up to date, and returns it if it has changed. It must follow each round of pings.
-    pub(crate) fn review_congestion(&mut self, now: Moment) -> Option<Duration> {
+    pub(crate) fn review_congestion(&mut self, load: Load, now: Moment) -> Option<Duration> {
         let tuning = &self.process.config.tuning;
         let up = || self.links.values().filter(|it| it.down_since.is_none());
         // The silence of an only peer is as likely its death.
@@ -77,11 +77,15 @@ impl Peers {
             let unanswered = link.lag.unanswered_for(now) * u32::from(counts_silence);
             (link.lag.round_trip).queue(unanswered.saturating_sub(tuning.ping_interval))
         };
-        let queue = up().map(queue).min().unwrap_or_default();
-        (self.congestion.review(queue, tuning, now)).then(|| self.congestion.spacing())
+        // Of a hundred links, one is nearly always lucky.
+        let mut queues = Vec::from_iter(up().map(queue));
+        queues.sort_unstable();
+        let place = queues.len().saturating_sub(1) / 4;
+        let queue = queues.get(place).copied().unwrap_or_default();
+        (self.congestion.review(queue, load, tuning, now)).then(|| self.congestion.spacing())
     }
 
-    /// The least time between two writes to a watcher that this node's network can bear. It is zero unless that is full.
+    /// The least time between two writes to a watcher that this node can bear. It is zero unless the node is full.
     pub(crate) fn write_spacing(&self) -> Duration {
         self.congestion.spacing()
     }

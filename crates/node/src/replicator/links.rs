@@ -10,8 +10,11 @@ use reprise_types::{Moment, NodeId, Position, WorldId, wire};
 use crate::fleet::FleetEvent;
 use crate::fleet::rivals::was_never_alone;
 use crate::host::Host;
-use crate::limits::{FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL, PEER_SPACING_DIVISOR};
+use crate::limits::{
+    FOUNDER_DIAL_WAIT, LEAST_TURNS_PER_CALL, MAX_WRITE_SPACING, PEER_SPACING_DIVISOR,
+};
 use crate::outside::relay;
+use crate::peers::Load;
 use crate::peers::message::{Body, Envelope, Message, SnapshotMessage};
 use crate::replicator::Replicator;
 
@@ -387,13 +390,23 @@ impl Replicator {
         if self.host.peers.deadline().is_some_and(|due| now < due) {
             return;
         }
+        let is_late = self.host.stutter.is_late();
         let Host { peers, process, .. } = &mut self.host;
-        if let Some(spacing) = peers.review_congestion(now) {
+        let (node, tuning) = (&process.waiting_writes, &process.config.tuning);
+        let is_crowded = process.entrance.is_crowded(tuning);
+        // A node with one busy world paces that world's watchers by its own lag.
+        let is_late = (node.take_late_worlds() || is_late) && node.is_batching();
+        let load = Load {
+            is_strained: (is_late || node.is_losing_packets()) && is_crowded,
+            writes: is_crowded.then(|| node.writes()),
+        };
+        if let Some(spacing) = peers.review_congestion(load, now) {
             process.waiting_writes.set_write_spacing(spacing);
             effects.push(Effect::SpacePeerWrites(spacing / PEER_SPACING_DIVISOR));
         }
-        let tuning = &process.config.tuning;
-        if peers.write_spacing() > tuning.lag_for(Response::RefuseNewcomersForSpacing) {
+        if peers.write_spacing() >= MAX_WRITE_SPACING {
+            process.entrance.on_overrun(tuning, now);
+        } else if peers.write_spacing() > tuning.lag_for(Response::RefuseNewcomersForSpacing) {
             process.entrance.on_full(tuning, now);
         }
     }

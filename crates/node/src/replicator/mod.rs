@@ -48,6 +48,7 @@ use crate::fleet::{FleetControl, FleetEvent};
 use crate::host::Host;
 use crate::host::context::Context;
 use crate::host::shard::ShardState;
+use crate::limits::LATE_DISK_FACTOR;
 use crate::peers::Peers;
 use crate::peers::address_file::AddressFile;
 pub use crate::peers::message::leadership_claimed;
@@ -492,6 +493,7 @@ impl Replicator {
             process,
             peers,
             disk,
+            stutter,
             ..
         } = &mut self.host;
         let (writes, was_stalled) = (&self.shard.writes, disk.is_stalled());
@@ -506,7 +508,13 @@ impl Replicator {
             // A copy learns who votes only from entries that it has flushed, which a stall may prevent.
             voter.or_else(|| peers.best_flush_time(peers.directory_voters()))
         };
-        let limit = process.config.tuning.disk_stall;
+        // A process that keeps being held up is late to start its writes, and to see them end.
+        let limit = process.config.tuning.disk_stall
+            * if stutter.is_late() {
+                LATE_DISK_FACTOR
+            } else {
+                1
+            };
         let limits = (limit, peers.write_spacing());
         disk.compare(writes.wait(now.steady), best_peer, limits, now.steady);
         if disk.is_stalled() != was_stalled {
@@ -525,7 +533,7 @@ impl Replicator {
         if let Some(due) = peers.deadline().filter(|&it| it <= now) {
             // A ping that waits out a longer rest is late by design, and on average by half of it.
             let due = due + crate::Pass::extension_on(&process.waiting_writes) / 2;
-            stutter.observe(due, now, || peers.any_is_steady());
+            stutter.observe(due, now, || peers.are_half_steady());
         }
         if stutter.is_outpaced() != was_outpaced {
             reached("node: a process that stutters gives way");

@@ -68,7 +68,7 @@ impl Replicator {
             !copy.sleeps_soundly()
         });
         reporter.has_caught_up = behind <= MAX_COPIES_BEHIND;
-        let has_steady_peer = self.host.peers.any_is_steady();
+        let has_steady_peer = self.host.peers.are_half_steady();
         report.is_struggling =
             !reporter.has_caught_up || self.host.stutter.is_struggling(has_steady_peer, now);
         report

@@ -12,6 +12,8 @@ struct Desk {
     gateway: Gateway,
     process: std::sync::Arc<reprise_actor::Process>,
     connections: u64,
+    /// The world that clients ask for.
+    world: &'static str,
 }
 
 impl Desk {
@@ -26,6 +28,7 @@ impl Desk {
             gateway: Gateway::new(GatewayId(0), process.clone(), random),
             process,
             connections: 0,
+            world: "vale",
         };
         let status = GatewayEvent::Local(WorldId(1), ToGateway::Status(asleep()));
         desk.turn([listed(), status], 0);
@@ -56,7 +59,7 @@ impl Desk {
         };
         let opened = GatewayEvent::Opened {
             connection,
-            world: "vale".into(),
+            world: self.world.into(),
             address: None,
             minor: NEWEST_MINOR,
         };
@@ -172,6 +175,38 @@ fn a_full_node_tells_newcomers_when_to_come_back_and_admits_the_rest() {
     assert!(proposes(&desk.hello(Identity::OWNER, new(), 0)));
     let later = error.retry_after_ms.unwrap().into();
     assert!(proposes(&desk.hello(Identity::guest(1), new(), later)));
+}
+
+#[test]
+fn a_full_node_lets_a_matchs_players_in_and_an_overrun_one_keeps_the_match_for_them() {
+    let mut desk = Desk::new();
+    let make = reprise_directory::create_match(WorldId(1), "x", Identity::OWNER, 2, &[]);
+    let listed = ToGateway::Listed(directory_after(vec![make_template(), make]));
+    let news = [
+        GatewayEvent::Local(WorldId::DIRECTORY, listed),
+        GatewayEvent::Local(WorldId(2), ToGateway::Status(asleep())),
+    ];
+    desk.turn(news, 0);
+    desk.world = "vale--x";
+    let process = desk.process.clone();
+    let mut order_after_hello = || {
+        let effects = desk.hello(Identity::guest(1), Claim::Open { nonce: 1 }, 0);
+        effects.into_iter().find_map(|effect| match effect {
+            Effect::Replicator(ReplicatorEvent::Local(WorldId(2), order)) => Some(order),
+            _ => None,
+        })
+    };
+
+    (process.entrance).on_full(&process.config.tuning, Moment(0));
+    assert!(matches!(
+        order_after_hello(),
+        Some(ToReplicator::Propose(_))
+    ));
+    (process.entrance).on_overrun(&process.config.tuning, Moment(0));
+    assert!(matches!(
+        order_after_hello(),
+        Some(ToReplicator::Awaited(_))
+    ));
 }
 
 #[test]

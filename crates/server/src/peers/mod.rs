@@ -5,6 +5,7 @@ mod handshake;
 mod handshake_limiter;
 mod knocks;
 mod link;
+mod losses;
 mod network;
 #[cfg(test)]
 mod tests;
@@ -65,6 +66,7 @@ impl Part for ReplicatorPart {
             effects,
         } = self;
         network.read(events);
+        (router.waiting_writes).set_losing_packets(network.is_losing_packets());
         let now = clock::now();
         for event in events.drain(..) {
             replicator.handle(event, now, effects);

@@ -15,6 +15,7 @@ use super::handshake::Credentials;
 use super::handshake_limiter::HandshakeLimiter;
 use super::knocks::Knocks;
 use super::link::Link;
+use super::losses::{LinkCounts, Losses};
 use crate::limits;
 use crate::runtime::clock;
 use crate::runtime::reactor::{Handle, Reactor, Ready};
@@ -36,6 +37,7 @@ pub(crate) struct Network {
     routes: BTreeMap<NodeId, u64>,
     last_link: u64,
     upkeep_at: Moment,
+    losses: Losses,
     /// The least time between two flushes, so that messages share packets. It is zero unless the network is full.
     pub(super) write_spacing: Duration,
     flushed_at: Moment,
@@ -69,6 +71,7 @@ impl Network {
             routes: BTreeMap::new(),
             last_link: LISTENER,
             upkeep_at: Moment(0),
+            losses: Losses::default(),
             write_spacing: Duration::ZERO,
             flushed_at: Moment(0),
             owes_flush: false,
@@ -105,6 +108,10 @@ impl Network {
             self.flushed_at = now;
             self.for_each_link(|link, _, _| link.flush(now));
         }
+    }
+
+    pub(super) fn is_losing_packets(&self) -> bool {
+        self.losses.are_many
     }
 
     pub(super) fn handle(&self) -> io::Result<Handle> {
@@ -197,6 +204,15 @@ impl Network {
     fn upkeep(&mut self, now: Moment) {
         self.upkeep_at = now + limits::LINK_UPKEEP;
         self.for_each_link(|link, _, _| link.keep_alive(now));
+        let counts = self.links.iter_mut().map(|(&id, link)| {
+            let sent = link.socket.take_written().packets;
+            LinkCounts {
+                link: id,
+                sent,
+                resent: link.socket.resent_packets(),
+            }
+        });
+        self.losses.review(counts, now);
         self.news.extend(self.knocks.take_finished());
         // An earlier try may have failed for want of a file descriptor.
         self.may_accept = true;

@@ -84,6 +84,10 @@ impl Socket {
         mem::take(&mut self.written)
     }
 
+    pub(crate) fn resent_packets(&self) -> u32 {
+        reprise_os::tcp::resent_packets(&self.stream)
+    }
+
     pub(crate) fn notice(&mut self, ready: Ready) {
         self.can_read |= ready.can_read || ready.is_ending;
         self.is_ending |= ready.is_ending;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_directory as directory;
-use reprise_node::{FleetRequest, RequestKind};
+use reprise_node::{FleetRequest, ReplicatorEvent, RequestKind, ToReplicator};
 use reprise_types::outside::Order;
 use reprise_types::protocol::Freshness;
 use reprise_types::{NodeId, WorldId};
@@ -14,6 +14,7 @@ use super::script::ms;
 use crate::backups::Backups;
 use crate::caravans::{NAMES, call, order};
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Mail;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 use crate::upheavals::STALLS;
@@ -39,6 +40,16 @@ impl Simulation {
                 it.ask_caravan_at(node, MATCH, query);
             })?;
         }
+        self.finish_after_expiry(world)
+    }
+
+    /// A full replica tells a player to come back long after the match would have expired.
+    pub(super) fn match_has_a_player_waiting(&mut self) -> Checked {
+        let world = self.open_a_trading_match()?;
+        let [_, replica, _] = self.cast(world);
+        let news = ReplicatorEvent::Local(world, ToReplicator::Awaited(EXPIRY * 4));
+        self.deliver(replica, Mail::Replicator(news));
+        self.stays(world, EXPIRY * 5)?;
         self.finish_after_expiry(world)
     }
 

@@ -1,7 +1,10 @@
 //! Scenarios in which a small world's primary gathers its players.
 
+use reprise_node::RequestKind;
+use reprise_types::probe;
+
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Address, Ending};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
@@ -16,6 +19,24 @@ impl Simulation {
         self.machine(primary).hung.push(Address::Executor(world));
         self.run_for(ms(400))?;
         self.release_hung_actors();
+        self.finish()
+    }
+
+    /// Each new primary would gather every player. None moves twice for that, until it has stayed long enough.
+    pub(super) fn lead_keeps_changing(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.batching_worlds, tuning.least_stay) = (0, ms(9000));
+        let world = self.play()?;
+        let name = self.checker.history(world)?.name.clone();
+        for _ in 0..4 {
+            self.run_for(ms(2000))?;
+            self.ask_as_operator(self.cast(world)[0], RequestKind::Failover, name.clone());
+        }
+        require!(
+            Promise::Progress,
+            !probe::has_reached("node: a player who has moved is invited again"),
+            "players follow the lead about"
+        );
         self.finish()
     }
 

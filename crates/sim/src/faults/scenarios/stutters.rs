@@ -1,0 +1,52 @@
+//! Scenarios in which processes keep being held up, as on machines whose processors are full.
+
+use reprise_types::{NodeId, probe};
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::faults::Fault;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// The lead goes to the one steady voter. The other two can vote, so no player is sent away.
+    pub(super) fn primary_and_a_replica_stutter(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(ms(2000))?;
+        let [primary, replica, _] = self.cast(world);
+        self.stutter_for(&[primary, replica], 10)?;
+        require!(
+            Promise::Progress,
+            !probe::has_reached("node: a player is told that their copy is cut off"),
+            "a stutter passes for a cut"
+        );
+        self.finish()
+    }
+
+    /// The cluster is busy, so there is no election. Its watchers are written to less often.
+    pub(super) fn most_nodes_stutter(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.batching_worlds, tuning.least_full_players) = (0, 0);
+        self.gather()?;
+        let world = self.play()?;
+        self.run_for(ms(2000))?;
+        let [.., steady] = self.cast(world);
+        let others = Vec::from_iter(self.settings.node_ids().filter(|&it| it != steady));
+        self.stutter_for(&others, 10)?;
+        require!(
+            Promise::Progress,
+            !probe::has_reached("node: a primary that stutters gives way"),
+            "a primary gives way in a cluster that is busy everywhere"
+        );
+        self.finish()
+    }
+
+    fn stutter_for(&mut self, nodes: &[NodeId], seconds: u32) -> Checked {
+        for _ in 0..seconds * 20 {
+            for &node in nodes {
+                self.inflict(Fault::Pause, node, self.now() + ms(38));
+            }
+            self.run_for(ms(50))?;
+        }
+        Ok(())
+    }
+}
