@@ -12,6 +12,8 @@ use crate::Tuning;
 pub enum Response {
     /// The network: watchers get fewer and fuller updates, messages to peers share packets, and players are not spread.
     SpaceWrites,
+    /// The network, even for a moment: watchers get the fewest updates that they ever do.
+    HoldWrites,
     /// The network, by the spacing that this has taken: newcomers are told when to come back.
     RefuseNewcomersForSpacing,
 
@@ -43,6 +45,7 @@ impl Tuning {
     pub fn lag_for(&self, response: Response) -> Duration {
         match response {
             Response::SpaceWrites => (self.ping_interval * 7 / 4).max(self.executor_lag / 5),
+            Response::HoldWrites => self.lag_for(Response::SpaceWrites) * 2,
             Response::RefuseNewcomersForSpacing => Duration::from_millis(200),
             Response::SlowBackground => Duration::from_millis(5),
             Response::SpaceWritesForWorlds => self.executor_lag / 10,

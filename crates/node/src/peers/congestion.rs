@@ -32,6 +32,8 @@ pub(super) struct Congestion {
     spacing: Duration,
     /// What `spacing` may come to. Less is given up for a strain, which may have another cause.
     longest: Duration,
+    /// Whether the queue is so long that packets are about to be dropped, and a period is too long to wait.
+    is_braking: bool,
     period: Period,
     /// Smoothed over a few periods.
     writes_per_s: f64,
@@ -85,14 +87,25 @@ impl Limit {
 }
 
 impl Congestion {
-    /// Nearly every link has a queue of at least this. Returns whether the spacing has changed.
+    /// Nearly every link has a queue of at least this. Returns the time to leave between writes, if that has changed.
     pub(super) fn review(
         &mut self,
         queue: Duration,
         load: Load,
         tuning: &Tuning,
         now: Moment,
-    ) -> bool {
+    ) -> Option<Duration> {
+        let before = self.applied();
+        self.is_braking = load.writes.is_some() && queue > tuning.lag_for(Response::HoldWrites);
+        self.advance(queue, load, tuning, now);
+        Some(self.applied()).filter(|&it| it != before)
+    }
+
+    fn applied(&self) -> Duration {
+        self.spacing.max(MAX_WRITE_SPACING * u32::from(self.is_braking))
+    }
+
+    fn advance(&mut self, queue: Duration, load: Load, tuning: &Tuning, now: Moment) {
         let queue = self.period.least_queue.map_or(queue, |it| it.min(queue));
         let is_strained = self.period.is_strained || load.is_strained;
         let (length, period) = (
@@ -101,7 +114,7 @@ impl Congestion {
         );
         if length < period {
             (self.period.least_queue, self.period.is_strained) = (Some(queue), is_strained);
-            return false;
+            return;
         }
         if let Some((before, after)) = self.period.writes.zip(load.writes) {
             let per_s = after.saturating_sub(before) as f64 / length.as_secs_f64();
@@ -116,12 +129,11 @@ impl Congestion {
         let is_queueing = queue > tuning.lag_for(Response::SpaceWrites);
         let lag = (is_queueing || is_strained).then_some(queue * u32::from(is_queueing));
         let last_lag = std::mem::replace(&mut self.last_lag, lag);
-        let spacing = match lag {
+        self.spacing = match lag {
             Some(queue) => self.grow(queue, last_lag, tuning, now),
             None => self.settle(period, now),
         };
         self.limit = self.limit.filter(|_| load.writes.is_some());
-        std::mem::replace(&mut self.spacing, spacing) != spacing
     }
 
     /// `queue` is zero if there is only a strain.
@@ -166,7 +178,7 @@ impl Congestion {
         less * u32::from(less >= LEAST_WRITE_SPACING / 2)
     }
 
-    /// It is zero while the node has room.
+    /// It is zero while the node has room, and takes no notice of a moment's braking.
     pub(super) fn spacing(&self) -> Duration {
         self.spacing
     }
@@ -193,7 +205,7 @@ mod tests {
         let (step, mut queue_s) = (tuning.ping_interval, 0.0);
         let (mut used, mut queues, mut writes) = (0.0, Vec::new(), 0.0);
         for turn in 0..3000 {
-            let spacing_s = congestion.spacing().as_secs_f64().max(1.0 / 30.0);
+            let spacing_s = congestion.applied().as_secs_f64().max(1.0 / 30.0);
             let writes_per_s = 500.0 * (2.0 + 1.0 / spacing_s);
             let share = writes_per_s / packets_per_s(turn / 50);
             queue_s = (queue_s + (share - 1.0) * step.as_secs_f64()).clamp(0.0, 0.3);
@@ -248,6 +260,20 @@ mod tests {
             }
             assert_eq!(congestion.spacing(), Duration::ZERO, "{ping_interval:?}");
         }
+    }
+
+    #[test]
+    fn a_long_queue_holds_writes_back_at_once_and_for_no_longer_than_it_lasts() {
+        let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
+        let load = Load {
+            is_strained: false,
+            writes: Some(0),
+        };
+        let mut review = |queue, at| congestion.review(ms(queue), load, &Tuning::default(), Moment(0) + ms(at));
+
+        assert_eq!(review(0, 20), None);
+        assert_eq!(review(80, 40), Some(MAX_WRITE_SPACING));
+        assert_eq!(review(0, 60), Some(Duration::ZERO));
     }
 
     #[test]

@@ -82,7 +82,7 @@ impl Peers {
         queues.sort_unstable();
         let place = queues.len().saturating_sub(1) / 4;
         let queue = queues.get(place).copied().unwrap_or_default();
-        (self.congestion.review(queue, load, tuning, now)).then(|| self.congestion.spacing())
+        self.congestion.review(queue, load, tuning, now)
     }
 
     /// The least time between two writes to a watcher that this node can bear. It is zero unless the node is full.

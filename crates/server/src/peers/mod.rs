@@ -66,7 +66,7 @@ impl Part for ReplicatorPart {
             effects,
         } = self;
         network.read(events);
-        (router.waiting_writes).set_losing_packets(network.is_losing_packets());
+        (router.waiting_writes()).set_losing_packets(network.is_losing_packets());
         let now = clock::now();
         for event in events.drain(..) {
             replicator.handle(event, now, effects);

@@ -107,6 +107,10 @@ impl Router {
     }
 
     /// Adds a turn that has just ended to the load of the sender's world.
+    pub(crate) fn waiting_writes(&self) -> &WaitingWrites {
+        &self.addresses.waiting_writes
+    }
+
     pub(crate) fn count_turn(&self, timer: &TurnTimer, now: Moment) {
         if let Some(load) = &self.load {
             timer.stop(load, now);
