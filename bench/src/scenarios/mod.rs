@@ -13,6 +13,7 @@ pub(crate) mod full_network;
 pub(crate) mod hostile;
 pub(crate) mod large_module;
 pub(crate) mod large_world;
+mod other_clients;
 pub(crate) mod overload;
 pub(crate) mod queries;
 pub(crate) mod runaway;

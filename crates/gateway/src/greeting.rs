@@ -7,7 +7,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{DirectorySnapshot, Entrant, Payer, Process, Proposal, ToReplicator, unknown_world};
+use reprise_actor::{
+    DirectorySnapshot, Entrant, Payer, Process, Proposal, ToReplicator, unknown_world,
+};
 use reprise_api::Route;
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
@@ -57,7 +59,12 @@ pub(super) fn out_of_turn() -> Error {
 }
 
 /// Lets a new session in, or says how long it is to wait.
-fn admit_newcomer(process: &Process, route: &WorldRoute, is_match: bool, now: Moment) -> Result<(), Duration> {
+fn admit_newcomer(
+    process: &Process,
+    route: &WorldRoute,
+    is_match: bool,
+    now: Moment,
+) -> Result<(), Duration> {
     let entrant = match is_match {
         true => Entrant::Expected,
         false => Entrant::Newcomer,

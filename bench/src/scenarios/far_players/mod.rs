@@ -3,23 +3,24 @@
 //! Each client has a network and a cluster of its own, and the three run side by side. All enter at one node, so
 //! that its peers invite two thirds of them. Each then calls twice a second, and watches a partner who does too.
 
-mod notes;
 mod player;
-mod programs;
 
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use reprise_client::Config;
 use reprise_harness::{Link, Network};
 
-use self::notes::{Kind, Notes, unix_ms};
-use self::programs::{Language, Players};
+use self::player::Player;
+use super::other_clients::notes::{self, Kind, Notes, unix_ms};
+use super::other_clients::{Cast, Crowd, Language, Program};
 use crate::Options;
 use crate::findings::{Findings, same_rows};
 use crate::owner::Owner;
 use crate::report::Report;
+use crate::swarm::Swarm;
 use crate::venue::Venue;
 
 /// Each link's round trip in milliseconds, and the percentage of packets that it loses each way.
@@ -50,6 +51,47 @@ struct Outcome {
     stalled: Range<f64>,
     readdressed: Range<f64>,
     findings: Findings,
+}
+
+enum Players {
+    Here(Swarm<Player>),
+    Elsewhere(Crowd),
+}
+
+impl Players {
+    /// They are given only the first node.
+    fn start(
+        program: Option<&Program>,
+        venue: &Venue,
+        accounts: Range<u32>,
+        seed: u64,
+    ) -> Result<Self> {
+        let nodes = &venue.cluster.urls[..1];
+        let Some(program) = program else {
+            let config = Config {
+                nodes: nodes.to_vec(),
+                ..venue.guest()
+            };
+            let players = accounts.map(|it| Player::new(config.clone(), it, seed));
+            return Ok(Self::Here(Swarm::start(venue, players)?));
+        };
+        let cast = Cast {
+            nodes,
+            accounts,
+            purses: PURSES,
+            arrival: ARRIVAL,
+            room: 2,
+            scenery: &[],
+        };
+        Ok(Self::Elsewhere(program.start(venue, &cast)?))
+    }
+
+    fn finish(self) -> Result<Notes> {
+        match self {
+            Self::Here(swarm) => Ok(swarm.finish()?.concat()),
+            Self::Elsewhere(crowd) => crowd.finish(),
+        }
+    }
 }
 
 pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
@@ -102,8 +144,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
 fn play(language: Language, options: &Options, module: &[u8], seed: u64) -> Result<Outcome> {
     let network = Network::new(1 + NODES + LINKS.len())?;
     let options = Options {
-        // Mono checks a certificate's names and not its addresses, and these hosts have no names.
-        tls: language != Language::Csharp,
+        tls: language.can_use_tls(),
         ..options.clone()
     };
     let venue = Venue::routed(&options, "bank".to_owned(), &network, NODES, &[])?;
@@ -115,7 +156,7 @@ fn play(language: Language, options: &Options, module: &[u8], seed: u64) -> Resu
         [(0, accounts, 0), (PURSES, accounts, OPENING_PURSE)],
     )?;
 
-    let (hosts, program) = (1 + NODES..network.hosts(), language.prepare()?);
+    let (hosts, program) = (1 + NODES..network.hosts(), language.build()?);
     let mut crowds = Vec::new();
     for ((host, (round_trip_ms, loss_percent)), number) in hosts.clone().zip(LINKS).zip(0..) {
         let delay = Duration::from_millis(round_trip_ms.into()) / 2;
@@ -130,7 +171,9 @@ fn play(language: Language, options: &Options, module: &[u8], seed: u64) -> Resu
             },
         )?;
         let accounts = number * players..(number + 1) * players;
-        crowds.push(network.on(host, || program.start(&venue, accounts, seed))?);
+        crowds.push(network.on(host, || {
+            Players::start(program.as_ref(), &venue, accounts, seed)
+        })?);
     }
 
     sleep(ARRIVAL + SPREADING);

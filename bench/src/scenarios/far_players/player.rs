@@ -10,9 +10,9 @@ use reprise_client::{Config, Core, Event, Verdict, ViewChange};
 use reprise_types::input::Invocation;
 use reprise_types::{Data, Moment, Sequence};
 
-use super::notes::{Kind, Note, Notes, unix_ms};
 use super::{ARRIVAL, PURSES};
 use crate::clock;
+use crate::scenarios::other_clients::notes::{Kind, Note, Notes, unix_ms};
 use crate::swarm::Bot;
 
 const MEAN_GAP: Duration = Duration::from_millis(500);

@@ -18,6 +18,7 @@ use reprise_types::Moment;
 
 use self::patron::{OPENING_PURSE, PURSES, Patron, ROOM, SCENERY, SCENERY_ROWS};
 use self::tally::Tally;
+use super::other_clients::{Cast, Crowd, Language, Program};
 use crate::findings::{Findings, same, same_rows};
 use crate::issuer::Issuer;
 use crate::owner::Owner;
@@ -37,11 +38,16 @@ const CALM_SECONDS: u32 = 4;
 const CALM_TRIES: u32 = 60;
 /// How often the network's counts are read.
 const SAMPLING: Duration = Duration::from_millis(250);
+/// The most players in one process of another client.
+const CROWD: u32 = 252;
 const SPACING_METRIC: &str = "reprise_write_spacing_seconds ";
 
 /// Banks on a routed cluster, and their players.
 struct Site {
     swarms: Vec<Swarm<Patron>>,
+    /// If the players are on another client than Rust's: their program, and its processes with their worlds' numbers.
+    program: Option<Program>,
+    crowds: Vec<(u32, Crowd)>,
     worlds: Vec<Venue>,
     venue: Venue,
     network: Network,
@@ -70,7 +76,7 @@ struct Calm {
 }
 
 impl Site {
-    fn open(options: &Options, size: &Size, seed: u64) -> Result<Self> {
+    fn open(options: &Options, size: &Size, client: Language, seed: u64) -> Result<Self> {
         ensure!(
             options.url.is_empty(),
             "this scenario makes its own network"
@@ -78,7 +84,7 @@ impl Site {
         let module = Venue::module(options, "bank")?;
         let network = Network::new(size.most_nodes + 2)?;
         let options = Options {
-            tls: true,
+            tls: client.can_use_tls(),
             ..options.clone()
         };
         let issuer = Issuer::new(&rand::random::<[u8; 32]>());
@@ -89,6 +95,8 @@ impl Site {
         let world = |it| venue.beside(&format!("w{it}"), venue.cluster.urls.clone(), accounts);
         let site = Self {
             swarms: Vec::new(),
+            program: client.build()?,
+            crowds: Vec::new(),
             worlds: Vec::from_iter((0..size.worlds).map(world)),
             venue,
             network,
@@ -144,6 +152,23 @@ impl Site {
         for (number, world) in (0..).zip(&self.worlds) {
             let own = rooms.clone().filter(|it| it % count == number);
             let accounts = own.flat_map(|it| it / count * ROOM..(it / count + 1) * ROOM);
+            if let Some(program) = &self.program {
+                let (accounts, scenery) =
+                    (Vec::from_iter(accounts), Vec::from_iter(patron::scenery()));
+                for part in accounts.chunks(CROWD as usize) {
+                    let cast = Cast {
+                        nodes: &world.cluster.urls,
+                        accounts: part[0]..part[0] + part.len() as u32,
+                        purses: PURSES,
+                        arrival: over,
+                        room: ROOM,
+                        scenery: &scenery,
+                    };
+                    let start = || program.start(world, &cast);
+                    (self.crowds).push((number, self.network.on(self.network.hosts() - 1, start)?));
+                }
+                continue;
+            }
             let patron = |account| {
                 let token = self.issuer.sign(&format!("{number}-{account}"))?;
                 let arrives_at = start + over.mul_f64(self.random.random());
@@ -210,6 +235,12 @@ impl Site {
         }
         let notes = self.swarms.iter().flat_map(Swarm::take_notes);
         notes.for_each(|it| self.tally.merge(it));
+        for (world, crowd) in &self.crowds {
+            match crowd.take_notes() {
+                Ok(notes) => self.tally.merge(Tally::of_notes(*world, notes)),
+                Err(error) => self.tally.wrongs.push(error.to_string()),
+            }
+        }
         start
     }
 
@@ -237,6 +268,10 @@ impl Site {
         for thread in Vec::from_iter(self.swarms.drain(..).map(finish)) {
             let notes = thread.join().expect("a swarm does not panic")?;
             notes.into_iter().for_each(|it| self.tally.merge(it));
+        }
+        self.crowds.iter_mut().for_each(|it| it.1.stop());
+        for (world, crowd) in self.crowds.drain(..) {
+            self.tally.merge(Tally::of_notes(world, crowd.finish()?));
         }
         let mut findings = Findings::default();
         self.tally.wrongs.drain(..).for_each(|it| findings.add(it));

@@ -43,6 +43,17 @@ pub(super) struct Patron {
     promised: i64,
 }
 
+fn range(from: u32, count: u32) -> String {
+    let to = from + count;
+    format!("SELECT * FROM account WHERE id >= {from} AND id < {to}")
+}
+
+/// The queries that every player has.
+pub(super) fn scenery() -> impl Iterator<Item = String> {
+    let rows = SCENERY_ROWS / SCENERY_QUERIES;
+    (0..SCENERY_QUERIES).map(move |it| range(SCENERY + it * rows, rows))
+}
+
 impl Patron {
     pub(super) fn new(config: Config, account: Account, arrives_at: Moment, seed: u64) -> Self {
         Self {
@@ -60,14 +71,8 @@ impl Patron {
     }
 
     fn view(&self) -> ViewChange {
-        let range = |from, count| {
-            let to = from + count;
-            format!("SELECT * FROM account WHERE id >= {from} AND id < {to}")
-        };
-        let rows = SCENERY_ROWS / SCENERY_QUERIES;
-        let scenery = (0..SCENERY_QUERIES).map(|it| range(SCENERY + it * rows, rows));
         let room = range(self.account.1 / ROOM * ROOM, ROOM);
-        ViewChange::Replace(scenery.chain([room]).collect())
+        ViewChange::Replace(scenery().chain([room]).collect())
     }
 
     fn plan_next_call(&mut self, after: Moment) {

@@ -9,6 +9,7 @@ use reprise_harness::Link;
 use super::{Site, Size};
 use crate::findings::Findings;
 use crate::report::Report;
+use crate::scenarios::other_clients::Language;
 use crate::{Options, clock};
 
 const PLAYERS: u32 = 1500;
@@ -31,19 +32,24 @@ pub(crate) struct Plan {
     /// The one world's caps, in percent of what it needs
     #[arg(long, value_delimiter = ',', default_value = "80,60")]
     caps: Vec<u8>,
+    /// The players' client. Only Rust's time what they see of each other, and C#'s speak no TLS
+    #[arg(long, value_enum, default_value_t = Language::Rust)]
+    client: Language,
 }
 
 impl Plan {
     pub(crate) fn run(&self, options: &Options, seed: u64) -> Result<Report> {
         let players = options.players.unwrap_or(PLAYERS);
-        let title =
-            format!("squeeze: {players} players 30 ms away, over TLS, behind queues of 100 ms");
+        let title = format!(
+            "squeeze: {players} {:?} players 30 ms away, behind queues of 100 ms",
+            self.client
+        );
         let mut report = Report::new(title, seed, Findings::default(), 0.0);
         if self.only.as_deref() != Some("fleet") {
-            squeeze_a_world(options, &self.caps, players, seed, &mut report)?;
+            squeeze_a_world(options, self, players, seed, &mut report)?;
         }
         if self.only.as_deref() != Some("world") {
-            upset_a_fleet(options, players, seed, &mut report)?;
+            upset_a_fleet(options, self, players, seed, &mut report)?;
         }
         let p99_ms = report.get("reply_p99_ms_at_60");
         report.set_badness(p99_ms.or(report.get("recovery_s")).unwrap_or(0.0));
@@ -57,7 +63,7 @@ fn length(options: &Options) -> Duration {
 
 fn squeeze_a_world(
     options: &Options,
-    percents: &[u8],
+    plan: &Plan,
     players: u32,
     seed: u64,
     report: &mut Report,
@@ -68,10 +74,10 @@ fn squeeze_a_world(
         worlds: 1,
         most_players: players,
     };
-    let mut site = Site::open(options, &size, seed)?;
+    let mut site = Site::open(options, &size, plan.client, seed)?;
     let calm = site.begin(players)?;
     let mut caps = Vec::new();
-    for &percent in percents {
+    for &percent in &plan.caps {
         if !caps.is_empty() {
             site.watch(REST);
         }
@@ -121,14 +127,20 @@ fn squeeze_a_world(
     Ok(())
 }
 
-fn upset_a_fleet(options: &Options, players: u32, seed: u64, report: &mut Report) -> Result<()> {
+fn upset_a_fleet(
+    options: &Options,
+    plan: &Plan,
+    players: u32,
+    seed: u64,
+    report: &mut Report,
+) -> Result<()> {
     let size = Size {
         nodes: FLEET_NODES,
         most_nodes: FLEET_NODES,
         worlds: FLEET_WORLDS,
         most_players: players,
     };
-    let mut site = Site::open(options, &size, seed)?;
+    let mut site = Site::open(options, &size, plan.client, seed)?;
     let calm = site.begin(players)?;
     let cap = calm.packets_per_s * FLEET_ROOM;
     site.cap(Some(cap))?;

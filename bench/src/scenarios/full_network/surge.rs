@@ -14,6 +14,7 @@ use super::{Site, Size};
 use crate::Options;
 use crate::clock::{self, Window};
 use crate::report::Report;
+use crate::scenarios::other_clients::Language;
 
 /// How many fit.
 const PLAYERS: u32 = 1600;
@@ -47,7 +48,7 @@ impl Plan {
             worlds: WORLDS,
             most_players: all,
         };
-        let mut site = Site::open(options, &size, seed)?;
+        let mut site = Site::open(options, &size, Language::Rust, seed)?;
         let calm = site.begin(first)?;
         let cap = calm.packets_per_s * f64::from(fit) / f64::from(first);
         site.cap(Some(cap))?;

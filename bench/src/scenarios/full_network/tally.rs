@@ -6,9 +6,10 @@ use std::time::Duration;
 use reprise_harness::{HostTraffic, Traffic};
 use reprise_types::Moment;
 
-use crate::clock::Window;
+use crate::clock::{self, Window};
 use crate::latency::Latencies;
 use crate::report::{Report, Row};
+use crate::scenarios::other_clients::notes::{Kind, Notes, unix_ms};
 
 /// The numbers of a world, and of a player in it.
 pub(super) type Account = (u32, u32);
@@ -56,6 +57,40 @@ fn slices(window: &Window, length: Duration) -> impl Iterator<Item = Window> {
 }
 
 impl Tally {
+    /// What a world's players on another client have written down. They do not time what they see of each other.
+    pub(super) fn of_notes(world: u32, notes: Notes) -> Self {
+        let (mut tally, now, now_ms) = (Self::default(), clock::now(), unix_ms());
+        let moment = |ms: f64| Moment(now.0 + ((ms - now_ms) * 1000.0) as i64);
+        for note in notes {
+            let (account, began) = ((world, note.account), moment(note.began));
+            let ended = moment(note.began + note.wait_ms);
+            match note.kind {
+                Kind::Entered => tally.entries.push(began..ended),
+                Kind::Committed | Kind::Refused => {
+                    let answered_at = (note.kind == Kind::Committed).then_some(ended);
+                    tally.payments.extend(answered_at.map(|_| (account, 1)));
+                    tally.calls.push(Call {
+                        due: began,
+                        answered_at,
+                    });
+                }
+                Kind::Invited | Kind::Left => {
+                    let reason = if note.kind == Kind::Left {
+                        "it was lost"
+                    } else {
+                        "an invitation"
+                    };
+                    tally.moves.push((began, reason.to_owned()));
+                    tally.absences.push((account, began..ended));
+                }
+                Kind::Wrong => (tally.wrongs).push(format!(
+                    "a call of {account:?} failed, or is not in its view"
+                )),
+            }
+        }
+        tally
+    }
+
     pub(super) fn merge(&mut self, other: Self) {
         for (account, amount) in other.payments {
             *self.totals.entry(account).or_default() += amount;

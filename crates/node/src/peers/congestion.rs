@@ -102,7 +102,8 @@ impl Congestion {
     }
 
     fn applied(&self) -> Duration {
-        self.spacing.max(MAX_WRITE_SPACING * u32::from(self.is_braking))
+        self.spacing
+            .max(MAX_WRITE_SPACING * u32::from(self.is_braking))
     }
 
     fn advance(&mut self, queue: Duration, load: Load, tuning: &Tuning, now: Moment) {
@@ -269,7 +270,8 @@ mod tests {
             is_strained: false,
             writes: Some(0),
         };
-        let mut review = |queue, at| congestion.review(ms(queue), load, &Tuning::default(), Moment(0) + ms(at));
+        let mut review =
+            |queue, at| congestion.review(ms(queue), load, &Tuning::default(), Moment(0) + ms(at));
 
         assert_eq!(review(0, 20), None);
         assert_eq!(review(80, 40), Some(MAX_WRITE_SPACING));

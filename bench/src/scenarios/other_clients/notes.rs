@@ -5,20 +5,20 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::Deserialize;
 
-pub(super) type Notes = Vec<Note>;
+pub(crate) type Notes = Vec<Note>;
 
-/// The other clients' programs print each as a JSON array.
+/// The other clients' programs print each as a JSON array, on a line of its own.
 #[derive(Clone, Copy, Deserialize)]
-pub(super) struct Note {
-    pub(super) kind: Kind,
-    pub(super) account: u32,
+pub(crate) struct Note {
+    pub(crate) kind: Kind,
+    pub(crate) account: u32,
     /// When the wait began, in Unix milliseconds.
-    pub(super) began: f64,
-    pub(super) wait_ms: f64,
+    pub(crate) began: f64,
+    pub(crate) wait_ms: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     /// From dialling to having the view.
     Entered,
     Committed,
@@ -31,12 +31,12 @@ pub(super) enum Kind {
     Wrong,
 }
 
-pub(super) fn unix_ms() -> f64 {
+pub(crate) fn unix_ms() -> f64 {
     let since = SystemTime::now().duration_since(UNIX_EPOCH);
     since.unwrap_or_default().as_secs_f64() * 1000.0
 }
 
-pub(super) fn during<'a>(
+pub(crate) fn during<'a>(
     notes: &'a Notes,
     kinds: &'a [Kind],
     window: &'a Range<f64>,
@@ -45,7 +45,7 @@ pub(super) fn during<'a>(
 }
 
 /// A refused call counts as slower than any answer.
-pub(super) fn percentile(
+pub(crate) fn percentile(
     notes: &Notes,
     kinds: &[Kind],
     window: &Range<f64>,

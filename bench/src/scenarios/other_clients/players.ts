@@ -1,4 +1,4 @@
-// Players on the TypeScript client, who do as `player.rs` does.
+// Players on the TypeScript client, who do as `far_players/player.rs` does.
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -6,11 +6,10 @@ import { createSecureContext } from "node:tls";
 import Ws from "ws";
 import { Client } from "../../../../sdk/typescript/src/index.js";
 
-const [url = "", world = "", ...rest] = process.argv.slice(2);
-const [first = 0, end = 0, purses = 0, arrivalMs = 0] = rest.map(Number);
+const [urls = "", world = "", scenery = "", ...rest] = process.argv.slice(2);
+const [first = 0, end = 0, purses = 0, arrivalMs = 0, room = 0] = rest.map(Number);
 // Node would otherwise parse its authorities again for each socket.
-const secureContext = createSecureContext({ ca: readFileSync(rest[4] ?? "") });
-const notes: [kind: string, account: number, began: number, waitMs: number][] = [];
+const secureContext = createSecureContext({ ca: readFileSync(rest[5] ?? "") });
 const now = (): number => performance.timeOrigin + performance.now();
 let isPlaying = true;
 
@@ -21,11 +20,16 @@ class WebSocket extends Ws {
 }
 
 async function play(account: number): Promise<void> {
-  const note = (kind: string, began: number) => notes.push([kind, account, began, now() - began]);
+  const note = (kind: string, began: number) =>
+    process.stdout.write(`${JSON.stringify([kind, account, began, now() - began])}\n`);
   await sleep(Math.random() * arrivalMs);
   const dialled = now();
-  const view = [account, account ^ 1].map((id) => `SELECT * FROM account WHERE id = ${id}`);
-  const client = await Client.connect({ nodes: [url], world, view, WebSocket });
+  const mates = Array.from(
+    { length: room },
+    (_, place) => `SELECT * FROM account WHERE id = ${account ^ place}`,
+  );
+  const view = [...mates, ...scenery.split(";").filter(Boolean)];
+  const client = await Client.connect({ nodes: urls.split(","), world, view, WebSocket });
   note("Entered", dialled);
 
   let waiting: [kind: string, began: number] | undefined;
@@ -59,6 +63,4 @@ process.stdin.resume().on("end", () => {
   void sleep(60_000).then(() => process.exit(1));
 });
 const players = Array.from({ length: end - first }, (_, place) => play(first + place));
-void Promise.all(players).then(() =>
-  process.stdout.write(JSON.stringify(notes), () => process.exit()),
-);
+void Promise.all(players).then(() => process.stdout.write("", () => process.exit()));

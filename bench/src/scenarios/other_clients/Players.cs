@@ -1,4 +1,4 @@
-// Players on the C# client, who do as `player.rs` does. They are pumped every two milliseconds.
+// Players on the C# client, who do as `far_players/player.rs` does. They are pumped every two milliseconds.
 
 using System;
 using System.Collections.Generic;
@@ -9,7 +9,6 @@ using Reprise;
 
 internal sealed class Players : Client
 {
-    private static readonly List<string> Notes = new List<string>();
     private static readonly Random Random = new Random();
     private static Task stopped;
 
@@ -22,16 +21,18 @@ internal sealed class Players : Client
         stopped = Task.Factory.StartNew(Console.In.ReadToEnd, TaskCreationOptions.LongRunning);
         // If the benchmark has been interrupted, no call will ever settle.
         stopped.ContinueWith(_ => Task.Delay(TimeSpan.FromMinutes(1))).Unwrap().ContinueWith(_ => Environment.Exit(1));
-        var numbers = arguments.Skip(2).Select(int.Parse).ToArray();
+        var numbers = arguments.Skip(3).Select(int.Parse).ToArray();
+        var scenery = arguments[2].Split(new[] { ';' }, StringSplitOptions.RemoveEmptyEntries);
+        Func<int, string[]> view = account => Enumerable.Range(0, numbers[4])
+            .Select(place => $"SELECT * FROM account WHERE id = {account ^ place}").Concat(scenery).ToArray();
         var players = Enumerable.Range(numbers[0], numbers[1] - numbers[0])
-            .Select(account => Play(new Options(arguments[1], arguments[0]), (uint)account, (uint)numbers[2], numbers[3])).ToList();
+            .Select(account => Play(new Options(arguments[1], arguments[0].Split(',')), view(account), (uint)account, (uint)numbers[2], numbers[3])).ToList();
         for (; players.Count > 0; Thread.Sleep(2)) players.RemoveAll(it => !it.MoveNext());
-        Console.Write($"[{string.Join(",", Notes)}]");
     }
 
-    private static IEnumerator<bool> Play(Options options, uint account, uint purses, int arrivalMs)
+    private static IEnumerator<bool> Play(Options options, string[] queries, uint account, uint purses, int arrivalMs)
     {
-        Action<string, double> note = (kind, since) => Notes.Add(FormattableString.Invariant($"[\"{kind}\",{account},{since},{Now - since}]"));
+        Action<string, double> note = (kind, since) => Console.WriteLine(FormattableString.Invariant($"[\"{kind}\",{account},{since},{Now - since}]"));
         for (var due = Now + Random.Next(arrivalMs); Now < due;) yield return true;
         var client = new Players(options);
         var waiting = "Entered";
@@ -47,12 +48,11 @@ internal sealed class Players : Client
             if (waiting != null) note(waiting, began);
             waiting = null;
         };
-        var own = $"SELECT * FROM account WHERE id = {account}";
-        for (var view = client.Subscribe(own, $"SELECT * FROM account WHERE id = {account ^ 1}"); !view.IsCompleted; client.Pump()) yield return true;
+        for (var view = client.Subscribe(queries); !view.IsCompleted; client.Pump()) yield return true;
 
         long paid = 0;
         var unsettled = 0;
-        Func<bool> isShown = () => (long)client.Result(own).Rows.Single()["balance"] > paid++;
+        Func<bool> isShown = () => (long)client.Result(queries[0]).Rows.Single()["balance"] > paid++;
         while (!stopped.IsCompleted)
         {
             for (var due = Now - 500 * Math.Log(1 - Random.NextDouble()); Now < due; client.Pump()) yield return true;
