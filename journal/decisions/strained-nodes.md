@@ -1,0 +1,62 @@
+# A node that is strained, and what fed on that
+
+## The problem
+
+[The second night of 250,000](../runs/where-the-time-goes.md#again-after-the-first-changes) looked like a full network that failed to stop invitations. Its samples and logs, read again, say otherwise.
+
+| What was measured | What it means |
+|---|---|
+| The players' machines received 55,000 to 65,000 packets a second for each node, of the 82,000 that it sent | Seven or eight packets in ten went to players: about 28 each, which is the full rate. Writes were hardly ever spaced |
+| A new connection took 10 ms, and 0.1% of packets were sent again | The network had no queue of 35 ms. A tunnel that is full shows as full processors |
+| 2.6 million of the 2.9 million misses were calls refused for want of time | Calls were given up while watchers kept 30 updates a second, which is the wrong order |
+| 174,000 copies became primary in 250 s with no fault, and only 2,900 links went down | The elections were not time-outs. They rose and fell with the load, together with "cannot reach its peers" |
+| Each world had about nine elections, and each player eleven invitations | Every new primary gathered its world again |
+
+The logs do not say why a primary gave way, so the rest is from the code. [A primary that stutters](stuttering-primaries.md) gave way if *some* peer was steady, and of 119 one always is. It handed over to any voter that had not stuttered for ten seconds.
+And a copy with no primary took a peer that would not lead for one that could not vote. So each handover between busy nodes told the world's players that their copy was cut off, which is the 869,000 moves.
+
+[A night of 30,000](../runs/night-of-30000.md) on larger machines showed a third way to be full. The tunnel's queue was short, so it dropped 3 to 5% of packets while round trips stayed under 75 ms.
+
+## What was built
+
+**Strain spaces writes,** as a queue does, on a node with 200 players. It stops at 200 ms, so it shuts no one out: a noisy neighbour or a bad cable looks the same.
+
+| Sign | Why this one |
+|---|---|
+| Pings leave 4 ms late, on average over a third of a second | It is already measured, and comes well before the three seconds of a stutter |
+| A quarter of the worlds' changes wait 16 ms for a tenth of a second | It covers executors, views and gateways. One full shard has only a part of the worlds |
+| A third of the links to peers lose a packet in 200 ms, and one in 200 in all | Players' own links are left out, which [was the objection](congestion.md) to counting losses |
+| A shard's share of its time (not used) | One heavy world fills a shard too, and fewer writes would not help it |
+
+The first two count only on a node that is batching. The queue is now that of three links in four, and not of all.
+
+**A limit is remembered.** The spacing used to halve in 2 s whatever had caused it, so a full node met its limit every six seconds. That is costly, because a queue adds packets: past 40 ms a call needs an acknowledgement of its own, and past 125 ms its client pings.
+A node that lags twice now keeps to 80% of the writes that it was making, and drifts back up over 10, 20 and then 40 s. It counts writes and not the spacing, so that new players slow the watchers before they make a queue.
+One lag earns no memory, so a single squeeze is forgotten as soon as before. A lag well below the known limit ends the memory, or hiccups would ratchet it down.
+
+**A queue of 70 ms holds watchers' writes at once,** and for only as long as it lasts. Growing by steps took 450 ms to get there.
+
+**A stutter causes an election only if half of the peers are steady,** and only in favour of a voter that is. A peer that stutters still counts as a voter. A late process gives its disk four times as long: in the simulator, pauses of 38 ms passed for a stalled disk.
+
+## A bound on invitations
+
+| Option | Verdict |
+|---|---|
+| A budget in each client | Three clients to change, old ones unbounded, and nodes would go on asking |
+| A budget for each node | It bounds only the average. At one invitation a minute for each player it would have halved the night's |
+| Longer stays for higher attachment numbers | They count sockets, so a long session on a poor link would never move again |
+| **A player who resumed a session here stays a minute** | Built. The gateway knows that from the hello, so it needs no state and no message |
+
+A newcomer can still be gathered after a second. A copy that has just started may have anyone for ten seconds, once for each process, so that rolling restarts stay even. Gathering never has that exemption.
+So a player is invited once on entering, once a minute, and once for each restart. The price is that a node which comes back from a pause or a cut gets only those who have not moved in the last minute.
+
+Gathering now takes a thirty-second of a world in a round, and not 64 players. In `squeeze`, 340 handshakes at once were what kept a fleet from being calm until 11 s after its squeeze. It goes on while writes are spaced by up to 200 ms, since it saves more than it costs.
+
+## Matches
+
+348 matches were not entered because the world no longer existed. A gateway that told a player to wait, for up to 30 s, told the match nothing, and it expired after 10. The night did not record who waited, so only the path is confirmed.
+
+- A match's players now pass a node that is full. They wait only at one that has nothing left to give up, and the match then counts as used until they are due back.
+- No wait is longer than six seconds and the time for which the node has been full. One bad second during a rush used to send players away for 25 s.
+
+**A player who crosses between lasting worlds is still a newcomer.** The second node cannot see their first session, so they would need a signed pass, which every game would have to carry from one client to the next.
