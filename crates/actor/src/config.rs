@@ -233,6 +233,7 @@ impl Tuning {
 }
 
 impl Default for Tuning {
+    #[expect(clippy::too_many_lines, reason = "it has a line for each field")]
     fn default() -> Self {
         Self {
             ping_interval: Duration::from_millis(20),
