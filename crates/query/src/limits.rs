@@ -70,6 +70,9 @@ pub(crate) const PLANNED_BYTES_PER_ROW_CHARGE: usize = 32;
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 /// A strip of a box is read by an index of its own if the box is this many times as wide.
 pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
+/// The forms of strips whose indexes are remembered, and the most conjuncts that one may have.
+pub(crate) const MAX_ROUTES: usize = 256;
+pub(crate) const MAX_ROUTED_TESTS: usize = 8;
 /// An index that gives the order is tried for one row in this many of those that a narrower index has.
 pub(crate) const ORDERED_TRIAL_DIVISOR: usize = 3;
 /// An index that gives only the start of an order is looked for with up to this many of its columns.
@@ -145,12 +148,14 @@ pub(crate) const REBINDING_CHARGE: usize = 32;
 pub(crate) const REBINDING_CHARGE_PER_VALUE: usize = 4;
 /// ...and each anchor of that plain one, if no one had it yet.
 pub(crate) const ANCHOR_CHARGE: usize = 8;
-/// The first time, this much of those three is not idle. Opening a plain query can take more.
+/// This many keys that a move leaves where they are count as one anchor.
+pub(crate) const KEPT_KEYS_PER_ANCHOR_CHARGE: usize = 32;
+/// The first time, this much of all that is not idle. Opening a plain query can take more.
 pub(crate) const OPENING_WORK: usize = 2048;
 /// Feeds that are bound afresh together are charged in updates, if there are this many of them.
-pub(crate) const LEAST_KIN: usize = 8;
+pub(crate) const LEAST_SHARING_GROUP: usize = 8;
 /// What following another in that counts as.
-pub(crate) const KIN_UPDATE_CHARGE: usize = 16;
+pub(crate) const FOLLOWING_CHARGE: usize = 16;
 /// What sending a feed its new totals counts as, in updates.
 pub(crate) const TOTALS_UPDATE_CHARGE: usize = 8;
 /// A list of first rows keeps this many more, and one more for each so many of its limit...

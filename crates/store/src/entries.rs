@@ -2,8 +2,10 @@
 
 use std::ops::Bound;
 
+use arrayvec::ArrayVec;
 use reprise_types::{IndexId, TableId};
 
+use crate::limits::SCAN_BATCH_ROWS;
 use crate::tree::{Cursor, Layout, Tree};
 use crate::{Direction, KeyRange, Tables};
 
@@ -100,6 +102,30 @@ impl<'a> Entries<'a, '_> {
             false => (self.tables.get(self.table, entry.value))
                 .expect("an index names only rows that exist"),
         }
+    }
+
+    /// The rows of the entries that are wanted. They are looked up side by side, a few at first and then more.
+    pub fn rows(
+        mut self,
+        mut is_wanted: impl FnMut(&IndexEntry<'a>) -> bool,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let (mut batch, mut taken) = (ArrayVec::<_, SCAN_BATCH_ROWS>::new(), 0);
+        let (mut count, mut has_ended) = (SCAN_BATCH_ROWS / 2, false);
+        std::iter::from_fn(move || {
+            if self.has_rows {
+                return self.find(&mut is_wanted).map(|it| it.value);
+            }
+            if taken == batch.len() && !has_ended {
+                batch.clear();
+                let keys = self.by_ref().filter(&mut is_wanted).map(|it| it.value);
+                batch.extend(keys.take(count));
+                self.tables.table(self.table).trees.first()?.get_each(&mut batch);
+                (has_ended, count, taken) = (batch.len() < count, SCAN_BATCH_ROWS, 0);
+            }
+            let row = *batch.get(taken)?;
+            taken += 1;
+            Some(row)
+        })
     }
 
     fn start(&mut self, range: &KeyRange) {

@@ -72,6 +72,7 @@ impl Feeds {
             );
         }
 
+        check(self.open.is_wanted(id) != feed.is_given_up, "flags");
         check(
             feed.has_ended || feed.is_given_up == feed.is_silent,
             "flags",

@@ -20,6 +20,13 @@ use super::{ChangeLog, FeedChanges, FeedId, Feeds};
 use crate::limits::{LEAST_WARMED_FEEDS, MAX_WARMED_CHANGES};
 use crate::plan::RowRef;
 
+/// The plain feeds that had a batch's changed rows, for the tables in which some feed has moved since.
+#[derive(Default)]
+pub(super) struct EarlierMatches(BTreeMap<TableId, Matches>);
+
+/// A sorted list of feeds for each change, and where each list ends.
+type Matches = (Vec<FeedId>, Vec<usize>);
+
 impl Feeds {
     /// Works out every feed's operations for a run of whole transactions, given the tables after
     /// them. A row gets at most one operation in a feed; events come one by one, in order, and
@@ -49,12 +56,16 @@ impl Feeds {
         self.warm(tables, &net);
         self.charge_for_gates(&steps);
 
-        let has_derived = !self.derived.is_empty();
+        let (has_derived, mut earlier) = (!self.derived.is_empty(), EarlierMatches::default());
         if has_derived {
-            self.follow_derived(tables, &steps, &net);
+            self.follow_derived(tables, &steps, &net, &mut earlier);
         }
         for (id, steps) in net.by_table() {
-            self.follow_table((id, tables.schema().table(id)), steps);
+            let table = (id, tables.schema().table(id));
+            match earlier.0.remove(&id) {
+                Some(matches) => self.follow_moved(table, steps, &matches),
+                None => self.follow_table(table, steps),
+            }
         }
         self.follow_joins(tables, &net);
 
@@ -94,17 +105,14 @@ impl Feeds {
         let mut lookups = Vec::with_capacity(net.len());
         for (id, steps) in net.by_table() {
             let (table, finder) = (tables.schema().table(id), &self.tables[&id].plain);
-            let twins = finder.twins.each_ref().map(|it| &it.direct);
-            for row in steps.iter().filter_map(|it| it.after.or(it.before)) {
-                lookups.extend(
-                    twins[0]
-                        .first_exact_hash(RowRef::new(table, row))
-                        .map(|it| (twins, it)),
-                );
-            }
+            let [Some(first), Some(second)] = finder.twins.each_ref().map(|it| it.direct.first_exact()) else {
+                continue;
+            };
+            let rows = steps.iter().filter_map(|it| it.after.or(it.before));
+            lookups.extend(rows.map(|row| ([first, second], first.key_of(RowRef::new(table, row)))));
         }
-        for (twins, hash) in lookups {
-            for feed in twins.iter().filter_map(|it| it.first_under(hash)) {
+        for (twins, key) in lookups {
+            for feed in twins.iter().filter_map(|it| it.first_under(key)) {
                 self.open.prefetch(feed);
             }
         }
@@ -149,6 +157,41 @@ impl Feeds {
                     self.outbox.send_step(table, step, &have, &have);
                 }
             }
+        }
+    }
+
+    /// Must come before any plain feed on the table moves.
+    pub(super) fn match_earlier(
+        &mut self,
+        id: TableId,
+        tables: &Tables,
+        net: &NetSteps<'_>,
+        earlier: &mut EarlierMatches,
+    ) {
+        earlier.0.entry(id).or_insert_with(|| {
+            let (table, mut had, mut matches) = (tables.schema().table(id), Vec::new(), Matches::default());
+            for step in net.of(id) {
+                self.silence();
+                self.tables[&id].find(table, step.before, &mut self.open, &mut had);
+                matches.0.extend_from_slice(&had);
+                matches.1.push(matches.0.len());
+            }
+            matches
+        });
+    }
+
+    /// Each row goes from the feeds that had it before any moved to those that have it now.
+    fn follow_moved(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>], (feeds, ends): &Matches) {
+        let (mut had, mut have, mut start) = (Vec::new(), Vec::new(), 0);
+        for (step, &end) in steps.iter().zip(ends) {
+            self.silence();
+            let open = &mut self.open;
+            self.tables[&id].find(table, step.after, open, &mut have);
+            had.clear();
+            had.extend(feeds[start..end].iter().filter(|&&it| open.is_wanted(it)));
+            open.work_budget.count_once(&had, &have);
+            self.outbox.send_step(table, step, &had, &have);
+            start = end;
         }
     }
 
@@ -230,6 +273,7 @@ impl Watched {
         feeds.clear();
         if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
             self.plain.candidates(row, |feed| feeds.push(feed));
+            feeds.iter().for_each(|&feed| open.prefetch(feed));
             sort_from(feeds, 0);
             let mut point = None;
             feeds.retain(|&feed| open.test_at(feed, OUTPUT, row, &mut point));

@@ -7,10 +7,10 @@
 use std::cmp::Ordering;
 
 use super::FeedId;
-use super::anchor::{Anchor, Mark};
+use super::anchor::Extent;
 use crate::limits::BOXES_PER_NODE;
 
-/// Boxes whose anchors have the same hash.
+/// Boxes whose anchors have the same key.
 pub(super) enum Boxes {
     Leaf(Vec<Entry>),
     /// Each child, which is never empty, with the least box around it.
@@ -71,11 +71,8 @@ fn compare(left: &Entry, right: &Entry) -> Ordering {
     key(left).cmp(&key(right)).then_with(|| left.cmp(right))
 }
 
-fn entry(feed: FeedId, Anchor { first, last, .. }: &Anchor) -> Entry {
-    (
-        Rectangle::between([first.rank, first.cross], [last.rank, last.cross]),
-        feed,
-    )
+fn entry(feed: FeedId, [first, last]: Extent) -> Entry {
+    (Rectangle::between(first, last), feed)
 }
 
 /// Those whose boxes hold the point. All are tested before any is visited, so no branch depends on a test.
@@ -101,14 +98,14 @@ impl Boxes {
         self.len() == 0
     }
 
-    pub(super) fn insert(&mut self, feed: FeedId, anchor: &Anchor) {
-        if let Some(later) = self.add(entry(feed, anchor)) {
+    pub(super) fn insert(&mut self, feed: FeedId, extent: Extent) {
+        if let Some(later) = self.add(entry(feed, extent)) {
             *self = Self::Branch(vec![std::mem::take(self).bounded(), later.bounded()]);
         }
     }
 
-    pub(super) fn remove(&mut self, feed: FeedId, anchor: &Anchor) {
-        self.take(&entry(feed, anchor));
+    pub(super) fn remove(&mut self, feed: FeedId, extent: Extent) {
+        self.take(&entry(feed, extent));
         while let Self::Branch(children) = self
             && children.len() <= 1
         {
@@ -117,8 +114,8 @@ impl Boxes {
     }
 
     #[inline]
-    pub(super) fn find(&self, mark: Mark, mut visit: impl FnMut(FeedId)) {
-        self.search([mark.rank, mark.cross], &mut visit);
+    pub(super) fn find(&self, point: [u64; 2], mut visit: impl FnMut(FeedId)) {
+        self.search(point, &mut visit);
     }
 
     fn search(&self, point: [u64; 2], visit: &mut impl FnMut(FeedId)) {
@@ -241,38 +238,28 @@ mod tests {
         let (mut dice, mut boxes, mut list) = (
             ChaCha8Rng::seed_from_u64(1),
             Boxes::default(),
-            Vec::<(FeedId, Anchor)>::new(),
+            Vec::<(FeedId, Extent)>::new(),
         );
-        let mark = |[rank, cross]: [u64; 2]| Mark {
-            hash: 0,
-            rank,
-            cross,
-        };
         for step in 0..12_000 {
             let point = [(); 2].map(|()| dice.random_range(0..60));
             if list.is_empty() || dice.random_bool(if step < 5000 { 0.8 } else { 0.2 }) {
                 let far = point.map(|it: u64| {
                     it.saturating_add([0, 3, 40, u64::MAX][dice.random_range(0..4)])
                 });
-                let anchor = Anchor {
-                    shape: Default::default(),
-                    first: mark(point),
-                    last: mark(far),
-                };
+                let anchor = [point, far];
                 list.push((FeedId(step % 3), anchor));
-                boxes.insert(FeedId(step % 3), &anchor);
+                boxes.insert(FeedId(step % 3), anchor);
             } else {
                 let (feed, anchor) = list.swap_remove(dice.random_range(0..list.len()));
-                boxes.remove(feed, &anchor);
+                boxes.remove(feed, anchor);
             }
             assert_eq!(boxes.is_empty(), list.is_empty());
 
             if step % 20 == 0 {
                 let (mut found, mut expected) = ([0; 3], [0; 3]);
-                boxes.find(mark(point), |feed| found[feed.place()] += 1);
-                for (feed, it) in &list {
-                    let holds = (it.first.rank..=it.last.rank).contains(&point[0])
-                        && it.crosses(mark(point));
+                boxes.find(point, |feed| found[feed.place()] += 1);
+                for (feed, [first, last]) in &list {
+                    let holds = (0..2).all(|it| (first[it]..=last[it]).contains(&point[it]));
                     expected[feed.place()] += usize::from(holds);
                 }
                 assert_eq!(found, expected);

@@ -1,6 +1,6 @@
 //! Following the queries that are not plain.
 //!
-//! Such a feed is *bound* to a [probe](super::probes) for each of its subqueries, and to an *end*. The end is a probe
+//! Such a feed has a [template], and is *bound* to a [probe](super::probes) for each of its subqueries, and to an *end*. The end is a probe
 //! too if the query has a limit or totals. Otherwise it is the plain query that the feed comes to with its subqueries'
 //! values filled in, which others may share, and whose operations the feed passes on.
 //!
@@ -8,29 +8,33 @@
 //!
 //! 1. Each changed row finds the probes that had it or have it, as those stood before the batch.
 //! 2. Those probes are [settled](settling), and so stand as they do after it.
-//! 3. The feeds whose subqueries now have other values are [moved](moving). Only the difference between the old
+//! 3. The feeds whose subqueries now have other values are [moved](moving), some [in groups](regrouping). Only the difference between the old
 //!    selection and the new is read, so a player who leaves a party never sees its later rows.
 //!
 //! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
 
-mod kin;
 mod moving;
 mod passing;
+mod regrouping;
 mod settling;
+mod template;
 mod totals;
 
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use reprise_store::Tables;
-use reprise_types::{Error, probe};
+use reprise_types::{Error, TableId, probe};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::template::{Template, Templates};
 pub use self::totals::Loader;
 use self::totals::RunningTotals;
 use super::audit::check;
+use super::batch::EarlierMatches;
+use super::by_feed::ByFeed;
 use super::open::{Feed, OpenFeeds};
 use super::probes::{Gives, Ladder, ProbeId, Probes};
 use super::replay::Replay;
@@ -41,14 +45,16 @@ use crate::limits::{
     JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_BATCH_UPDATES, OWN_BATCH_ROWS,
     OWN_BATCH_ROWS_WHEN_OVERDRAWN, ROW_NS,
 };
-use crate::plan::Selection;
+use crate::plan::{Routes, Selection};
 
 pub(super) struct Derived {
-    pub(super) bound: FxHashMap<FeedId, Binding>,
+    pub(super) bound: ByFeed<Binding>,
+    templates: Templates,
+    routes: Routes,
     unbound: BTreeSet<FeedId>,
     pub(super) probes: Probes,
     /// The running totals of those that have some...
-    totals: FxHashMap<FeedId, RunningTotals>,
+    totals: ByFeed<RunningTotals>,
     /// ...and the feeds whose totals this batch may have changed.
     unannounced: Vec<FeedId>,
     /// Those whose operations in this batch are not those of their plain feeds.
@@ -59,9 +65,9 @@ pub(super) struct Derived {
     rows_read: usize,
 }
 
-#[derive(Default)]
 pub(super) struct Binding {
-    /// One for each subquery, after those of the subqueries inside it. One may come more than once.
+    template: Template,
+    /// One for each of its stages. One may come more than once.
     inputs: SmallVec<[ProbeId; 4]>,
     /// There is none while it is being bound, or once it has been given up on.
     end: Option<End>,
@@ -79,9 +85,28 @@ struct Batch<'a> {
     /// As they are after it.
     tables: &'a Tables,
     net: &'a NetSteps<'a>,
+    /// The net changes by their keys, for the tables that have needed that.
+    by_key: RefCell<BTreeMap<TableId, FxHashMap<&'a [u8], &'a Step<'a>>>>,
+}
+
+impl<'a> Batch<'a> {
+    /// What it did to a row, if anything.
+    fn step_of(&self, table: TableId, key: &[u8]) -> Option<&'a Step<'a>> {
+        let steps = || self.net.of(table).iter().map(|it| (it.key, it)).collect();
+        let mut by_key = self.by_key.borrow_mut();
+        by_key.entry(table).or_insert_with(steps).get(key).copied()
+    }
 }
 
 impl Binding {
+    fn new(template: Template) -> Self {
+        Self {
+            template,
+            inputs: SmallVec::new(),
+            end: None,
+        }
+    }
+
     pub(super) fn plain(&self) -> Option<FeedId> {
         match self.end {
             Some(End::Plain(plain)) => Some(plain),
@@ -100,6 +125,10 @@ impl Binding {
 
 #[cfg(test)]
 impl Binding {
+    pub(super) fn flip_bit_in_template(&mut self, query: &LiveQuery) {
+        self.template.flip_bit(query);
+    }
+
     /// Spoils the rows that it adds up.
     pub(super) fn flip_bit(&mut self) {
         if let Some(End::Totals(_, rows)) = &mut self.end {
@@ -111,10 +140,12 @@ impl Binding {
 impl Derived {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
-            bound: FxHashMap::default(),
+            bound: ByFeed::default(),
+ templates: Templates::new(hasher.clone()),
+ routes: Routes::default(),
             unbound: BTreeSet::new(),
             probes: Probes::new(hasher),
-            totals: FxHashMap::default(),
+            totals: ByFeed::default(),
             unannounced: Vec::new(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
@@ -139,6 +170,7 @@ impl Derived {
         let Some(binding) = self.bound.get(&id) else {
             return check(self.unbound.contains(&id), "binding");
         };
+        self.templates.check(&binding.template);
         let has_it = |it| (self.probes.try_get(it)).is_some_and(|it| it.feeds.contains(&id));
         check(binding.probes().all(has_it), "probes");
         let is_known = match &binding.end {
@@ -190,7 +222,7 @@ impl Derived {
     }
 
     fn binding(&mut self, id: FeedId) -> &mut Binding {
-        self.bound.entry(id).or_default()
+        self.bound.get_mut(&id).expect("the feed is bound")
     }
 }
 
@@ -207,21 +239,24 @@ impl Feeds {
 
     /// Unbinds the feeds that an upgrade concerns.
     pub(super) fn unbind_unless(&mut self, stays: impl Fn(&Feed) -> bool) {
-        for id in BTreeSet::from_iter(self.derived.bound.keys().copied()) {
+        for id in Vec::from_iter(self.derived.bound.ids()) {
             if !stays(self.open.get(id)) {
                 self.unbind(id);
             }
         }
         self.derived.probes.forget_idle_tables();
+        self.derived.routes = Routes::default();
     }
 
     fn unbind(&mut self, id: FeedId) {
         self.derived.totals.remove(&id);
-        if !self.derived.bound.contains_key(&id) {
+        if self.derived.bound.get(&id).is_none() {
             return;
         }
         self.derived.stop_probing(id);
-        if let Some(plain) = self.derived.bound.remove(&id).and_then(|it| it.plain()) {
+        let binding = self.derived.bound.remove(&id).expect("it is bound");
+        self.derived.templates.release(&binding.template);
+        if let Some(plain) = binding.plain() {
             self.stop_following(id, plain);
         }
         self.derived.unbound.insert(id);
@@ -238,11 +273,13 @@ impl Feeds {
         tables: &Tables,
         steps: &[Step<'_>],
         net: &NetSteps<'_>,
+        earlier: &mut EarlierMatches,
     ) {
         let limits = &self.open.work_budget.limits;
         self.derived.shared_rows = self.ceiling.rows.min(limits.derived_rows);
         self.derived.rows_read = 0;
-        let (batch, past) = (Batch { tables, net }, OnceCell::new());
+        let (by_key, past) = (RefCell::default(), OnceCell::new());
+        let batch = Batch { tables, net, by_key };
         let past_of = |feeds: &Self| {
             let is_needed = |step: &&Step<'_>| feeds.is_read_by_derived(step.table);
             Past::of(steps.iter().filter(is_needed).copied())
@@ -251,29 +288,38 @@ impl Feeds {
         self.silence();
         if self.has_unbound() {
             let past = past.get_or_init(|| past_of(self));
-            self.bind_new(&mut Replay::new(past, tables), tables);
+            self.bind_new(&mut Replay::new(past, tables));
         }
         let stirred = self.search_probes(tables, steps, net);
         let has_events = steps.iter().any(|it| it.as_event().is_some());
         let mut stale = self.settle_values(&stirred, has_events, &batch);
         if probe::planted("subquery-misses-changes") {
-            stale.clear();
+            stale = Default::default();
         }
         let lists = self.leave_lists(&stale);
         self.settle_ends(&stirred, &batch);
 
         self.silence();
-        let has_plain = |id| {
-            self.derived
-                .bound
-                .get(id)
-                .and_then(Binding::plain)
-                .is_some()
-        };
-        let past = (stale.iter().any(has_plain)).then(|| past.get_or_init(|| past_of(self)));
-        let replay = past.map(|past| Replay::new(past, tables));
-        self.move_feeds(&stale, lists, replay, &batch);
+        let movers = self.move_feeds(&stale, &lists, &batch);
+        let changeovers = self.regroup(movers, earlier, &batch);
+        if !changeovers.is_empty() || !stale.listeners.is_empty() {
+            let mut replay = Replay::new(past.get_or_init(|| past_of(self)), tables);
+            self.change_over(&changeovers, &mut replay);
+            self.replay_events(&stale.listeners, &mut replay);
+        }
         self.announce_totals(tables);
+    }
+
+    /// Each event is judged by what a feed's subqueries found when it happened.
+    fn replay_events(&mut self, listeners: &[FeedId], replay: &mut Replay<'_>) {
+        for &id in listeners {
+            self.silence();
+            self.derived.replayed.insert(id);
+            let query = self.query(id);
+            self.work_for(&[id], |feeds, budget| {
+                replay.send_events(&query, id, &mut feeds.outbox, budget)
+            });
+        }
     }
 
     /// Returns the probes that the batch has stirred.

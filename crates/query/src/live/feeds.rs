@@ -216,14 +216,14 @@ impl Feeds {
         })
     }
 
-    /// Whether a plain feed that one derived feed has come to can become another query where it stands.
+    /// Whether a plain feed that only derived feeds hold can become another query where it stands.
     pub(super) fn can_shift(&self, id: FeedId, query: &LiveQuery) -> bool {
         let feed = self.open.get(id);
-        let is_own = feed.holders == 1 && !feed.is_given_up && feed.unindexed_comparisons() == 0;
-        is_own && query.link().is_none() && !self.by_query.contains_key(query)
+        let is_free = !feed.is_given_up && feed.unindexed_comparisons() == 0;
+        is_free && query.link().is_none() && !self.by_query.contains_key(query)
     }
 
-    /// Does that, unless the follower's watchers lack the memory. Returns how many anchors it has.
+    /// Does that, unless the follower's watchers lack the memory. Returns the [work](Anchors::work_after).
     pub(super) fn shift(
         &mut self,
         id: FeedId,
@@ -250,7 +250,7 @@ impl Feeds {
             .replace(id, old.anchors.as_ref(), new.anchors.as_ref());
         let [had, has] = [&old, new].map(|it| it.query.side(OUTPUT).filter.columns(OUTPUT));
         watched.tested.replace(had, has);
-        Some(new.anchors.as_ref().map_or(0, |it| it.list.len()))
+        Some(new.anchors.as_ref().map_or(0, |it| it.work_after(old.anchors.as_ref())))
     }
 
     fn hold_again(&mut self, query: &LiveQuery) -> Option<FeedId> {

@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use super::audit::{check, seal_of};
 use super::query::OUTPUT;
 use crate::once::{Selected, Tally, Total};
-use crate::plan::{Column, ColumnSet, RowRef, Scope, Selection};
+use crate::plan::{Access, Column, ColumnSet, Routes, RowRef, Scope, Selection};
 use crate::sql::{Item, Select};
 use crate::{Budget, bad_query};
 
@@ -28,46 +28,54 @@ pub(super) struct Form {
 
 /// One for each total, and a seal that is checked whenever they are read.
 #[derive(Clone)]
-pub(super) struct Tallies(SmallVec<[Tally<'static>; 1]>, u64);
+pub(super) struct Tallies(SmallVec<[Running; 1]>, u64);
+
+/// A count of values, and their sum. Either may be a difference.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[repr(C, packed(8))]
+struct Running {
+    count: u64,
+    sum: i128,
+}
+
+impl Running {
+    fn add(&mut self, sign: i64, (count, sum): (u64, i128)) {
+        self.count = self.count.wrapping_add(count.wrapping_mul(sign as u64));
+        self.sum += sum * i128::from(sign);
+    }
+}
 
 impl Tallies {
-    fn new(tallies: SmallVec<[Tally<'static>; 1]>) -> Self {
+    fn new(tallies: SmallVec<[Running; 1]>) -> Self {
         let seal = seal_of(&tallies);
         Self(tallies, seal)
     }
 
     pub(super) fn plus(&self, other: &Self) -> Self {
-        self.combine(other, Tally::absorb)
+        self.combine(other, 1)
     }
 
     pub(super) fn minus(&self, other: &Self) -> Self {
-        self.combine(other, Tally::subtract)
+        self.combine(other, -1)
     }
 
     /// For totals that only count rows.
     pub(super) fn count(&mut self, growth: isize) {
         self.check_seal();
-        let rows = Tally::of_rows(growth.unsigned_abs() as u64);
-        let change = if growth < 0 {
-            Tally::subtract
-        } else {
-            Tally::absorb
-        };
-        self.0.iter_mut().for_each(|it| change(it, &rows));
+        (self.0.iter_mut()).for_each(|it| it.add(growth as i64, (1, 0)));
         self.1 = seal_of(&self.0);
     }
 
     pub(super) fn has_numbers_of(&self, other: &Self) -> bool {
-        (self.0.iter().zip(&other.0)).all(|(own, other)| own.has_numbers_of(other))
+        self.0 == other.0
     }
 
-    fn combine(&self, other: &Self, change: fn(&mut Tally<'static>, &Tally<'_>)) -> Self {
+    fn combine(&self, other: &Self, sign: i64) -> Self {
         [self, other].into_iter().for_each(Self::check_seal);
-        let mut tallies = self.0.clone();
-        tallies
-            .iter_mut()
-            .zip(&other.0)
-            .for_each(|(own, other)| change(own, other));
+        let mut tallies = SmallVec::from_slice(&self.0);
+        for (own, other) in tallies.iter_mut().zip(&other.0) {
+            Running::add(own, sign, (other.count, other.sum));
+        }
         Self::new(tallies)
     }
 
@@ -186,7 +194,7 @@ impl Form {
 
     /// The totals of no rows.
     pub(super) fn zeros(&self) -> Tallies {
-        Tallies::new(smallvec![Tally::default(); self.totals.len()])
+        Tallies::new(smallvec![Running::default(); self.totals.len()])
     }
 
     pub(super) fn add_up(
@@ -195,16 +203,25 @@ impl Form {
         tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Tallies, Error> {
+        let access = selection.access(tables.schema(), 0, &[]);
+        self.add_up_by(selection, &access, tables, budget)
+    }
+
+    fn add_up_by(
+        &self,
+        selection: &Selection,
+        access: &Access,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<Tallies, Error> {
         if self.is_count()
-            && let Some(count) = selection.count(tables, budget)
+            && let Some(count) = selection.count(access, tables, budget)
         {
-            return Ok(Tallies::new(smallvec![
-                Tally::of_rows(count?);
-                self.totals.len()
-            ]));
+            let (count, sum) = (count?, 0);
+            return Ok(Tallies::new(smallvec![Running { count, sum }; self.totals.len()]));
         }
         let mut tallies = self.zeros();
-        let rows = selection.read(tables, budget)?;
+        let rows = selection.read_up_to(usize::MAX, access, tables, budget)?;
         self.replace(&mut tallies, rows.into_iter().map(|it| [None, Some(it)]));
         Ok(tallies)
     }
@@ -213,15 +230,16 @@ impl Form {
     pub(super) fn add_up_difference(
         &self,
         [old, new]: [&Selection; 2],
+        routes: &mut Routes,
         tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Tallies, Error> {
         let mut growth = self.zeros();
-        for part in new.except(old, tables.schema()) {
-            growth = growth.plus(&self.add_up(&part, tables, budget)?);
-        }
-        for part in old.except(new, tables.schema()) {
-            growth = growth.minus(&self.add_up(&part, tables, budget)?);
+        for (own, other, sign) in [(new, old, 1), (old, new, -1)] {
+            for part in own.except(other, tables.schema()) {
+                let access = routes.access(&part, tables.schema());
+                growth = growth.combine(&self.add_up_by(&part, &access, tables, budget)?, sign);
+            }
         }
         Ok(growth)
     }
@@ -247,10 +265,10 @@ impl Form {
                 let share = |row: Option<RowRef<'a>>| {
                     let mut share = Tally::default();
                     row.into_iter().for_each(|row| share.add(total, &[row]));
-                    share
+                    share.numbers()
                 };
-                tally.absorb(&share(after));
-                tally.subtract(&share(before));
+                tally.add(1, share(after));
+                tally.add(-1, share(before));
             }
         }
         tallies.1 = seal_of(&tallies.0);
@@ -258,14 +276,21 @@ impl Form {
 
     /// It fails if a sum does not fit its column.
     pub(super) fn put(&self, tallies: &Tallies) -> Result<Vec<u8>, Error> {
-        tallies.check_seal();
         let (mut row, mut operation) = (Vec::new(), Vec::new());
-        let totals = self.totals.iter().zip(&self.result.columns);
-        for (tally, (&total, field)) in tallies.0.iter().zip(totals) {
-            tally.pack(total, field, &mut row)?;
-        }
+        self.pack(tallies, &mut row)?;
         Operation::Put(&row).write(&mut operation);
         Ok(operation)
+    }
+
+    /// The same for the row alone, which it leaves in `row`.
+    pub(super) fn pack(&self, tallies: &Tallies, row: &mut Vec<u8>) -> Result<(), Error> {
+        tallies.check_seal();
+        row.clear();
+        let totals = self.totals.iter().zip(&self.result.columns);
+        for (tally, (&total, field)) in tallies.0.iter().zip(totals) {
+            Tally::of(tally.count, tally.sum).pack(total, field, row)?;
+        }
+        Ok(())
     }
 }
 
@@ -354,9 +379,9 @@ mod tests {
         });
         let (totals, mut tallies) = (
             vec![Total::Rows],
-            Tallies::new(smallvec![Tally::of_rows(2)]),
+            Tallies::new(smallvec![Running::default()]),
         );
-        tallies.0[0] = Tally::of_rows(3);
+        tallies.0[0].count ^= 1;
         _ = Form { totals, result }.put(&tallies);
     }
 }

@@ -437,7 +437,7 @@ impl<'a> Pass<'a> {
 /// The sides on which a feed is, each with its anchors there.
 fn places(anchors: Option<&Anchors>) -> impl Iterator<Item = (usize, Option<&Anchors>)> {
     let far = anchors.and_then(|it| it.far.as_deref());
-    let far = far.filter(|it| !it.list.is_empty()).map(Some);
+    let far = far.filter(|it| !it.groups.is_empty()).map(Some);
     let all = [anchors].into_iter().chain(far);
     all.map(|it| (it.map_or(PARTNER, |it| it.side), it))
 }

@@ -114,8 +114,7 @@ impl Matcher {
         match (old, new) {
             (None, None) => {}
             (Some(old), Some(new)) if old.ways.is_empty() && new.ways.is_empty() => {
-                self.direct.add_all(feed, new.lacking_in(old));
-                self.direct.remove_all(feed, old.lacking_in(new));
+                self.direct.replace(feed, &old.groups, &new.groups);
             }
             _ => {
                 self.remove(feed, old);

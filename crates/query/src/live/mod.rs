@@ -14,6 +14,7 @@ pub(crate) mod audit;
 mod batch;
 mod boxes;
 mod buckets;
+mod by_feed;
 mod carry;
 mod change_log;
 mod derived;

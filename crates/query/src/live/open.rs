@@ -19,12 +19,9 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
-/// What each update reads comes first, so that it lies in few cache lines.
+/// What each update reads comes first, and lies in one cache line.
 #[repr(C, align(64))]
 pub(super) struct Feed {
-    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
-    /// cache misses.
-    shortcuts: [Shortcut; 2],
     comparisons: usize,
     patterns: usize,
     /// How many of its holds are those of watchers.
@@ -37,9 +34,14 @@ pub(super) struct Feed {
     pub(super) is_silent: bool,
     /// Whether its operations have to be cut down to some columns.
     pub(super) names_columns: bool,
+    /// Whether a row that finds it needs no test.
+    has_exact_anchors: bool,
     pub(super) holders: usize,
     /// The derived feeds that come to this one. Each is one of its holders.
     pub(super) followers: FeedSet,
+    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
+    /// cache misses.
+    shortcuts: [Shortcut; 2],
     pub(super) query: LiveQuery,
     /// How many holds each connection has.
     pub(super) watchers: BTreeMap<u64, u32>,
@@ -72,6 +74,8 @@ pub(super) type Point = ([u16; 2], [u128; 2]);
 pub(super) struct OpenFeeds {
     /// By id.
     pub(super) feeds: Vec<Option<Feed>>,
+    /// By id, whether a feed is open and has not been given up on. Every charge asks, and this stays in the cache.
+    wanted: Vec<bool>,
     free: Vec<FeedId>,
     pub(super) watchers: Watchers,
     pub(super) work_budget: WorkBudget,
@@ -116,6 +120,7 @@ impl Feed {
         let shortcuts = Shortcut::for_sides_of(&query);
         Self {
             seal: seal_of((&shortcuts, &anchors)),
+            has_exact_anchors: is_found_exactly(&query, anchors.as_ref()),
             unindexed_comparisons,
             patterns: query.sides().map(|side| side.filter.patterns()).sum(),
             names_columns: query.named_columns().is_some(),
@@ -138,6 +143,7 @@ impl Feed {
     pub(super) fn replan(&mut self, query: LiveQuery, anchors: Option<Anchors>) {
         self.shortcuts = Shortcut::for_sides_of(&query);
         self.seal = seal_of((&self.shortcuts, &anchors));
+        self.has_exact_anchors = is_found_exactly(&query, anchors.as_ref());
         (self.query, self.anchors) = (query, anchors);
     }
 
@@ -149,10 +155,17 @@ impl Feed {
         old
     }
 
+    /// Starts to fetch what a move reads.
+    pub(super) fn prefetch_contents(&self) {
+        self.query.prefetch();
+        self.anchors.iter().for_each(Anchors::prefetch);
+    }
+
     pub(super) fn check_seals(&self) {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
-        check(seal == self.seal, "anchors");
+        let is_exact = is_found_exactly(&self.query, self.anchors.as_ref());
+        check(seal == self.seal && is_exact == self.has_exact_anchors, "anchors");
         check(
             self.names_columns == self.query.named_columns().is_some(),
             "plan",
@@ -188,6 +201,7 @@ impl OpenFeeds {
     pub(super) fn reserve(&mut self) -> FeedId {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
+            self.wanted.push(false);
             self.work_budget.add_id();
             self.usage.add_id();
             FeedId(self.feeds.len() as u32 - 1)
@@ -195,6 +209,7 @@ impl OpenFeeds {
     }
 
     pub(super) fn insert(&mut self, id: FeedId, feed: Feed) {
+        self.wanted[id.place()] = !feed.is_given_up;
         self.feeds[id.place()] = Some(feed);
     }
 
@@ -219,8 +234,9 @@ impl OpenFeeds {
         self.feeds[id.place()].as_ref()
     }
 
+    #[inline]
     pub(super) fn is_wanted(&self, id: FeedId) -> bool {
-        self.find(id).is_some_and(|feed| !feed.is_given_up)
+        self.wanted[id.place()]
     }
 
     #[inline]
@@ -238,20 +254,25 @@ impl OpenFeeds {
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
         check(feed.followers.is_empty(), "followers");
+        check(std::mem::take(&mut self.wanted[id.place()]) != feed.is_given_up, "flags");
         self.work_budget.forget(id);
         self.usage.forget(id);
         self.free.push(id);
         Some(feed)
     }
 
-    /// Starts to fetch what a [test](Self::test) reads and writes.
+    /// Starts to fetch what an update reads and writes.
     #[inline]
     pub(super) fn prefetch(&self, id: FeedId) {
-        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
+        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 1);
         reprise_store::prefetch(&self.usage.matching[id.place()]);
     }
 
-    /// Whether a row passes one side of a feed's filter.
+    pub(super) fn prefetch_whole(&self, id: FeedId) {
+        reprise_store::prefetch(&self.feeds[id.place()]);
+    }
+
+    /// Whether a row passes one side of a feed's filter. Unless that is of a join, the row must have found the feed.
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
         self.test_at(id, side, row, &mut None)
@@ -270,7 +291,7 @@ impl OpenFeeds {
         if feed.is_given_up {
             return false;
         }
-        let is_passed = match feed.shortcuts[side] {
+        let is_passed = feed.has_exact_anchors || match feed.shortcuts[side] {
             Shortcut::Always => true,
             Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
             Shortcut::Within { places, ranges } => {
@@ -312,6 +333,7 @@ impl OpenFeeds {
     pub(super) fn give_up_on(&mut self, id: FeedId) {
         let feed = self.get_mut(id);
         if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
+            self.wanted[id.place()] = false;
             self.work_budget.forget(id);
             self.usage.forget(id);
             self.unsilenced.push(id);
@@ -323,6 +345,11 @@ impl OpenFeeds {
     pub(super) fn is_interrupted(&self) -> bool {
         !self.unsilenced.is_empty()
     }
+}
+
+/// A join also tests rows that it has found by their partners.
+fn is_found_exactly(query: &LiveQuery, anchors: Option<&Anchors>) -> bool {
+    query.link().is_none() && anchors.is_some_and(|it| it.are_exact)
 }
 
 /// What is not a number lies outside every box, and a very large number only in those that have no upper bound.

@@ -11,7 +11,7 @@ use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Position, Schema, TableId, probe};
 use triomphe::Arc;
 
-use super::anchor::{Anchor, Anchors, Detail};
+use super::anchor::{Anchors, Detail, Group};
 use super::outbox::Outbox;
 use super::query::{OUTPUT, PARTNER};
 use super::replay::Replay;
@@ -21,7 +21,7 @@ use super::step::Step;
 use super::{FeedId, Feeds, History, LiveQuery, Loader};
 use crate::Budget;
 use crate::limits::MAX_UNSEARCHED_CHANGES;
-use crate::plan::{Filter, RowRef, Selection};
+use crate::plan::{Filter, Routes, RowRef, Selection};
 
 /// The end of a [`History`](super::History), as it stood at one moment.
 pub struct Past {
@@ -39,7 +39,7 @@ struct Place {
 }
 
 /// What a search goes by: anchors, if there are any, among the rows that pass a filter.
-type By<'a> = (Option<&'a [Anchor]>, &'a Filter);
+type By<'a> = (Option<&'a [Group]>, &'a Filter);
 
 const ANY_ROW: &Filter = &Filter::ALWAYS;
 
@@ -163,7 +163,7 @@ impl Past {
         } else {
             let (old, _) = replay.resolve(query, self.from, budget)?;
             let (new, _) = replay.resolve(query, Time::NOW, budget)?;
-            replay.send_rows([&old, &new], &[feed], &mut outbox, budget)?;
+            replay.send_rows([&old, &new], &[feed], (&mut Routes::default(), &mut outbox), budget)?;
         }
         let operations = outbox.deal(1).operations;
         budget.spend_bytes(operations.len())?;
@@ -318,7 +318,7 @@ impl Search<'_> {
     fn gather(&mut self, query: &LiveQuery) -> Result<(), Error> {
         let anchors = query.anchors(Detail::Combined);
         let near = anchors.as_ref().map_or(OUTPUT, |anchors| anchors.side);
-        (self.budget).spend_rows(anchors.as_ref().map_or(0, |it| it.list.len()))?;
+        (self.budget).spend_rows(anchors.as_ref().map_or(0, |it| it.len()))?;
         let start = self.found.len();
         for by in searches(anchors.as_ref()) {
             self.search(query.side(near).table, by)?;
@@ -345,10 +345,7 @@ impl Search<'_> {
         }
 
         let near_anchors = anchors;
-        let anchors: Vec<_> = values
-            .iter()
-            .map(|value| Anchor::exact(link[far].column, value))
-            .collect();
+        let anchors = [Group::exact(link[far].column, values.iter())];
         let Some(rows) = query.far() else {
             let shown = query.predicate(far).map_or(ANY_ROW, |it| it);
             return self.search(link[far].table, (Some(&anchors), shown));
@@ -358,7 +355,7 @@ impl Search<'_> {
         let shown = Filter::all(shown.chain(exceptions).collect());
         self.search(link[far].table, (Some(&anchors), &shown))?;
         let private = near_anchors.as_ref().and_then(|it| it.far.as_deref());
-        self.search(link[far].table, (private.map(|it| &it.list[..]), ANY_ROW))
+        self.search(link[far].table, (private.map(|it| &it.groups[..]), ANY_ROW))
     }
 
     fn search(&mut self, table: TableId, by: By<'_>) -> Result<(), Error> {
@@ -370,14 +367,14 @@ impl Search<'_> {
 /// The searches that between them find a filter's rows. None finds a hidden row by the viewer's own
 /// conditions, since its cost would then say what is in that row.
 fn searches(anchors: Option<&Anchors>) -> Vec<By<'_>> {
-    let Some(Anchors { list, ways, .. }) = anchors else {
+    let Some(Anchors { groups: list, ways, .. }) = anchors else {
         return vec![(None, ANY_ROW)];
     };
     if ways.is_empty() {
         return vec![(Some(list), ANY_ROW)];
     }
     let by_way = ways.iter().map(|way| match &way.anchors {
-        Some(narrow) => (Some(&narrow.list[..]), ANY_ROW),
+        Some(narrow) => (Some(&narrow.groups[..]), ANY_ROW),
         None => (Some(&list[..]), &way.filter),
     });
     by_way.collect()

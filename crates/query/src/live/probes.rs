@@ -27,9 +27,9 @@ use super::sorted::{FeedSet, sort_from, union};
 use super::step::Step;
 use super::watchers::Lease;
 use crate::limits::{
-    COMPARISONS_PER_UPDATE, FEED_BYTES, MAX_EAGERLY_NARROWED_SIZE, MISSES_PER_NARROWED_VALUE,
+    COMPARISONS_PER_UPDATE, FEED_BYTES, MAX_EAGERLY_NARROWED_SIZE, MISSES_PER_NARROWED_VALUE, PREFETCH_DISTANCE,
 };
-use crate::plan::{ColumnCounts, ColumnSet, Dependency, Edge, RowRef, Selection};
+use crate::plan::{ColumnCounts, ColumnSet, Edge, RowRef, Selection};
 
 /// Probes are numbered as feeds are, apart from them, so that a [`Finder`] can hold them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,16 +63,16 @@ pub(super) struct Probe {
     /// The changes of this batch that concern it, until it is settled.
     pub(super) hits: Hits,
     /// The rows that have found it from beyond the end of its list, since it was anchored.
-    misses: usize,
+    misses: u32,
     /// Whether it is among the [stirred](Probes::take_stirred).
     is_stirred: bool,
+    leased_bytes: usize,
     summary: Summary,
     pub(super) kept: Kept,
     pub(super) key: Key,
     anchors: Option<Anchors>,
     /// Of those two and the summary.
     seal: u64,
-    leased_bytes: usize,
     lease: Option<Lease>,
 }
 
@@ -81,18 +81,22 @@ pub(super) struct Probe {
 struct Summary {
     /// Those in which a change matters.
     columns: ColumnSet,
+    /// Those in which it matters to a row that stays.
+    given: ColumnSet,
     comparisons: usize,
     patterns: usize,
     size: usize,
     bytes: usize,
     has_rule: bool,
     gives_values: bool,
+    has_exact_anchors: bool,
 }
 
 pub(super) type Hits = SmallVec<[Hit; 2]>;
 
 /// What a probe remembers between batches.
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Kept {
     /// If it has a limit.
     pub(super) list: Option<List>,
@@ -124,13 +128,15 @@ pub(super) struct Probes {
 }
 
 impl Key {
-    fn columns(&self, table: &Table) -> ColumnSet {
+    /// The columns of what it gives, and of its order.
+    fn given(&self, table: &Table) -> ColumnSet {
         let given = match self.gives {
             Gives::Values(column) | Gives::Ranks { column, .. } => [column].into_iter().collect(),
             Gives::Rows => (0..table.columns.len() as u16).collect(),
             Gives::Totals(columns) => columns,
         };
-        Dependency::columns_of(&self.rows, self.rows.top.as_ref(), given)
+        let order = self.rows.top.iter().flat_map(|it| &it.order);
+        order.fold(given, |all, key| all.with(key.column.place))
     }
 
     /// Whether its anchors should end where its list does from the start. Each listed value would then be a range.
@@ -141,9 +147,11 @@ impl Key {
 
 impl Summary {
     fn of(key: &Key, anchors: Option<&Anchors>, schema: &Schema) -> Self {
-        let filter = &key.rows.filter;
+        let (filter, given) = (&key.rows.filter, key.given(schema.table(key.rows.table)));
         Self {
-            columns: key.columns(schema.table(key.rows.table)),
+            columns: given.union(filter.columns(0)),
+            given,
+            has_exact_anchors: anchors.is_some_and(|it| it.are_exact),
             comparisons: filter.comparisons().max(1),
             patterns: filter.patterns(),
             size: filter.size(),
@@ -157,7 +165,7 @@ impl Summary {
 impl Probe {
     /// Whether so many rows have found it in vain that moving its anchors would cost less.
     pub(super) fn is_too_wide(&self) -> bool {
-        self.misses > MISSES_PER_NARROWED_VALUE * (1 + self.summary.size)
+        self.misses as usize > MISSES_PER_NARROWED_VALUE * (1 + self.summary.size)
     }
 
     /// The rows within its limit.
@@ -165,12 +173,30 @@ impl Probe {
         self.kept.list.iter().flat_map(List::shown)
     }
 
+    pub(super) fn gives_values(&self) -> bool {
+        self.summary.gives_values
+    }
+
+    pub(super) fn values(&self) -> &Values {
+        self.kept.values.as_ref().expect("it gives values")
+    }
+
+    pub(super) fn values_mut(&mut self) -> &mut Values {
+        self.kept.values.as_mut().expect("it gives values")
+    }
+
+    /// Starts to fetch what a move reads.
+    pub(super) fn prefetch_contents(&self) {
+        self.kept.values.iter().for_each(Values::prefetch);
+        self.anchors.iter().for_each(Anchors::prefetch);
+    }
+
     pub(super) fn list_mut(&mut self) -> &mut List {
         self.kept.list.as_mut().expect("it has a limit")
     }
 
     pub(super) fn anchor_count(&self) -> usize {
-        self.anchors.as_ref().map_or(0, |it| it.list.len())
+        self.anchors.as_ref().map_or(0, |it| it.len())
     }
 
     fn bytes(&self) -> usize {
@@ -205,18 +231,19 @@ impl Probe {
         let (filter, summary) = (&self.key.rows.filter, &self.summary);
         // Nothing else may be asked of a hidden row.
         if summary.has_rule
+            && !summary.has_exact_anchors
             && let Some(work) = work_if_hidden(filter, row)
         {
             open.charge(self.payer(), work);
             return false;
         }
         if (self.kept.list.as_ref()).is_some_and(|it| !it.reaches(row, place)) {
-            self.misses += 1;
+            self.misses = self.misses.saturating_add(1);
             open.charge(self.payer(), 1);
             return false;
         }
         let (is_kept, work) = (
-            filter.accepts(row),
+            summary.has_exact_anchors || filter.accepts(row),
             work_on(row, summary.comparisons, summary.patterns),
         );
         match is_kept && !summary.gives_values {
@@ -258,8 +285,19 @@ impl Probes {
     }
 
     /// Starts to fetch what a change reads.
-    pub(super) fn prefetch(&self, id: ProbeId) {
-        reprise_store::prefetch_lines(&raw const self.probes[id.0.place()], 8);
+    fn prefetch(&self, id: ProbeId) {
+        let lines = std::mem::offset_of!(Probe, kept.values).div_ceil(align_of::<Probe>());
+        reprise_store::prefetch_lines(&raw const self.probes[id.0.place()], lines);
+    }
+
+    /// The same for settling those of some probes that come soon, if they give values, or else if they do not.
+    pub(super) fn prefetch_ahead(&self, ids: &[ProbeId], are_values: bool) {
+        let at = |place| self.try_get(*ids.get(place)?).filter(|it| it.gives_values() == are_values);
+        at(2 * PREFETCH_DISTANCE).into_iter().for_each(reprise_store::prefetch);
+        if let Some(Probe { kept, .. }) = at(PREFETCH_DISTANCE) {
+            kept.list.iter().for_each(List::prefetch);
+            kept.values.iter().for_each(Values::prefetch);
+        }
     }
 
     /// Opens a probe for one feed. No row after `edge` will find it.
@@ -301,14 +339,14 @@ impl Probes {
         id
     }
 
-    /// Gives a probe a key that none has, on the same table, or only another edge. Just the anchors that differ are moved.
+    /// Gives a probe a key that none has, on the same table, or only another edge. Returns the [work](Anchors::work_after).
     pub(super) fn shift(
         &mut self,
         id: ProbeId,
         key: Option<Key>,
         edge: Option<&Edge>,
         schema: &Schema,
-    ) {
+    ) -> usize {
         self.check_found(id, self.get(id));
         let probe = self.probes[id.0.place()].as_mut().expect("it was checked");
         let table = probe.key.rows.table;
@@ -322,8 +360,10 @@ impl Probes {
         finder.replace(id.0, probe.anchors.as_ref(), anchors.as_ref());
         let summary = Summary::of(&probe.key, anchors.as_ref(), schema);
         counts.replace(probe.summary.columns, summary.columns);
+        let work = (anchors.as_ref()).map_or(0, |it| it.work_after(probe.anchors.as_ref()));
         (probe.anchors, probe.summary, probe.misses) = (anchors, summary, 0);
         probe.seal = probe.fresh_seal();
+        work
     }
 
     /// Closes the probe if that was its last feed.
@@ -417,10 +457,10 @@ impl Probes {
                 let row = rows[it].filter(|_| is_found[it]);
                 row.is_some_and(|row| probe.keeps(row, &mut orders[it], open))
             });
-            let columns = probe.summary.columns;
+            let columns = probe.summary.given;
             touched.take_if(|it: &mut (ColumnSet, bool)| it.0 != columns);
-            let is_hit = (had || has)
-                && touched
+            let is_hit = had != has
+                || had && touched
                     .get_or_insert_with(|| (columns, step.touches(table, columns)))
                     .1;
             if let Some(step) = place.filter(|_| is_hit) {
@@ -460,8 +500,8 @@ fn choose_anchors(
     schema: &Schema,
 ) -> Option<Anchors> {
     let narrowed = edge.map(|_| rows.through(edge, schema));
-    let rows = narrowed.as_ref().unwrap_or(rows);
-    let anchors = |detail| Anchors::of(rows, 0, schema.table(rows.table), detail);
+    let (narrowed, table) = (narrowed.as_ref().unwrap_or(rows), schema.table(rows.table));
+    let anchors = |detail| Anchors::narrowed(narrowed, &rows.filter, (0, table), detail);
     let combined = anchors(Detail::Combined)?;
     match finder.has_room_for(&combined) {
         true => Some(combined),

@@ -131,7 +131,10 @@ impl LiveQuery {
             (Selection::new(&scope.sources[OUTPUT], filter), None)
         } else {
             let (output, join) = plan_join(scope, filter)?;
-            match keeps_secrets(schema, [&output, &join.0], &join.1) {
+            // A join that its viewer's own subqueries keep moving is a chain, whose probes read only what differs.
+            let moves = |it: &Selection| it.filter.split_rules()[1].has_subqueries();
+            let sides = [&output, &join.0];
+            match !sides.into_iter().any(moves) && keeps_secrets(schema, sides, &join.1) {
                 true => (output, Some(join)),
                 false => (as_subquery(schema, [&output, &join.0], &join.1), None),
             }
@@ -182,6 +185,11 @@ impl LiveQuery {
     /// For one that has the query's tables just as they were.
     pub(super) fn set_schema(&mut self, schema: &Arc<Schema>) {
         self.schema = Arc::clone(schema);
+    }
+
+    /// Starts to bring its plan into the cache.
+    pub(super) fn prefetch(&self) {
+        reprise_store::prefetch(&*self.definition);
     }
 
     /// Whether anything else has this very plan.
@@ -294,18 +302,6 @@ impl LiveQuery {
         (!self.is_plain())
             .then(|| self.form())?
             .filter(|it| !it.is_totals())
-    }
-
-    /// Whether it has a limit or totals, and so comes to no plain query.
-    pub(super) fn has_own_end(&self) -> bool {
-        self.side(OUTPUT).top.is_some() || self.totals().is_some()
-    }
-
-    /// Whether the two make the same tests, apart from what their subqueries read.
-    pub(super) fn has_template_of(&self, other: &Self) -> bool {
-        let mut sides = self.sides().zip(other.sides());
-        self.link() == other.link()
-            && sides.all(|(own, other)| own.filter.has_template_of(&other.filter))
     }
 
     /// Reads its totals, unless that could not be done again within a batch.

@@ -17,7 +17,7 @@ use super::segment::Time;
 use super::step::NetSteps;
 use super::{FeedId, LiveQuery, Past};
 use crate::Budget;
-use crate::plan::{Column, Dependency, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
+use crate::plan::{Column, Dependency, Filter, Resolver, Routes, RowRef, Selection, Undo, ValueSet};
 
 pub(super) struct Replay<'a> {
     past: &'a Past,
@@ -66,14 +66,14 @@ impl<'a> Replay<'a> {
         &mut self,
         [old, new]: [&LiveQuery; 2],
         feeds: &[FeedId],
-        outbox: &mut Outbox,
+        (routes, outbox): (&mut Routes, &mut Outbox),
         budget: &mut Budget,
     ) -> Result<(), Error> {
         let old = self.without_join(old, self.past.from, budget)?;
         let new = self.without_join(new, Time::NOW, budget)?;
         let (old, new) = (&old, &new);
-        let leaving = old.read_except(new, self.tables, budget)?;
-        let entering = new.read_except(old, self.tables, budget)?;
+        let leaving = routes.read_except([old, new], self.tables, budget)?;
+        let entering = routes.read_except([new, old], self.tables, budget)?;
 
         let table = self.tables.schema().table(new.table);
         let net = (self.since(self.past.from)).net_steps(&[old, new], budget)?;

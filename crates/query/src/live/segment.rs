@@ -10,7 +10,8 @@ use std::sync::OnceLock;
 use reprise_types::{Error, Position, Table, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::anchor::{Anchor, Mark, Shape};
+use super::anchor::{Group, Shape};
+use super::audit::seal_of;
 use super::step::Step;
 use crate::Budget;
 use crate::limits::{
@@ -72,7 +73,7 @@ struct Index {
     /// It has only the rows that pass this.
     among: Filter,
     /// Each entry's place, under the marks of its row before and after. Sorted.
-    marks: Vec<(Mark, u32)>,
+    marks: Vec<(ShortMark, u32)>,
 }
 
 impl Time {
@@ -233,7 +234,7 @@ impl Segment {
                 .whole_rows
                 .get()
                 .map_or(self.omitted_bytes, WholeRows::size)
-            + marks * size_of::<(Mark, u32)>()
+            + marks * size_of::<(ShortMark, u32)>()
     }
 
     /// Shows `found` the place of each entry since `from` that has a row under one of the anchors
@@ -242,7 +243,7 @@ impl Segment {
     pub(super) fn search(
         &self,
         table: &Table,
-        (anchors, among): (Option<&[Anchor]>, &Filter),
+        (anchors, among): (Option<&[Group]>, &Filter),
         from: Time,
         budget: &mut Budget,
         mut found: impl FnMut(u32),
@@ -252,25 +253,26 @@ impl Segment {
             false => 0,
         };
         let mut since = first..self.entries.len() as u32;
-        let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape, among).is_some();
-        let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
-        let Some(anchors) = anchors else {
+        let is_indexed = |group: &Group| self.index(table, group.shape, among).is_some();
+        let count = |groups: &[Group]| groups.iter().map(Group::len).sum::<usize>();
+        let anchors = anchors.filter(|it| count(it) < since.len() && it.iter().all(is_indexed));
+        let Some(groups) = anchors else {
             return since.try_for_each(|place| budget.spend_rows(1).map(|()| found(place)));
         };
 
-        for anchor in anchors {
-            let index = self.index(table, anchor.shape, among);
+        for group in groups {
+            let index = self.index(table, group.shape, among);
             let marks = &index.expect("it was just built").marks;
-            let start = marks.partition_point(|&entry| entry < (anchor.first, first));
-
-            budget.spend_rows(1)?;
-            for &(mark, place) in marks[start..]
-                .iter()
-                .take_while(|(mark, _)| *mark <= anchor.last)
-            {
+            let anchors = (group.keys.iter()).flat_map(|&key| group.extents.iter().map(move |it| (key, it)));
+            for (key, &[low, high]) in anchors {
+                let (start, last) = ((short_mark(key, low), first), short_mark(key, high));
+                let rest = &marks[marks.partition_point(|&entry| entry < start)..];
                 budget.spend_rows(1)?;
-                if place >= first && anchor.crosses(mark) {
-                    found(place);
+                for &([_, _, cross], place) in rest.iter().take_while(|(mark, _)| *mark <= last) {
+                    budget.spend_rows(1)?;
+                    if place >= first && (low[1]..=high[1]).contains(&cross) {
+                        found(place);
+                    }
                 }
             }
         }
@@ -291,7 +293,8 @@ impl Segment {
             let [_, before, after] = self.parts(place);
             let mark = |row| {
                 let row = RowRef::new(table, row);
-                among.accepts(row).then(|| (shape.mark(row), place))
+                let mark = among.accepts(row).then(|| shape.mark(row))?;
+                Some((short_mark(mark.key, mark.point), place))
             };
             let (before, after) = (before.and_then(mark), after.and_then(mark));
             marks.extend(before.filter(|_| before != after));
@@ -349,6 +352,13 @@ impl WholeRows {
     fn size(&self) -> usize {
         self.bytes.capacity() + size_of_val(&self.rows[..])
     }
+}
+
+/// A row's mark with half of its key, so other rows may share it.
+type ShortMark = [u64; 3];
+
+fn short_mark(key: u128, [rank, cross]: [u64; 2]) -> ShortMark {
+    [seal_of(key), rank, cross]
 }
 
 fn checksum(bytes: &[u8], [head, tail]: [u16; 2]) -> u32 {

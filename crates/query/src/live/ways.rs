@@ -65,7 +65,7 @@ impl Way {
                 if !others.is_list() || values.contains(&Datum::Null) {
                     return Err(());
                 }
-                excluded.extend(others.listed().map(|it| (column.place, it.clone())));
+                excluded.extend(others.listed().map(|it| (column.place, it.into_owned())));
                 Ok(Filter::In(*column, ValueSet::of([[Cut::FIRST, Cut::LAST]])))
             }
             _ => Ok(test.clone()),
@@ -85,7 +85,7 @@ fn alternatives(filter: &Filter, most: usize) -> Vec<Filter> {
             let each = parts.iter().map(|it| alternatives(it, most / parts.len()));
             each.flatten().collect()
         }
-        Filter::In(column, values) if values.is_list() && values.spans().len() <= most => {
+        Filter::In(column, values) if values.is_list() && values.len() <= most => {
             let one = |span: &[_; 2]| Filter::In(*column, ValueSet::of([span.clone()]));
             values.spans().iter().map(one).collect()
         }

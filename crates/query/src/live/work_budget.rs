@@ -205,7 +205,7 @@ impl OpenFeeds {
     /// Counts work that was done for a feed, and sent it nothing.
     #[inline]
     pub(super) fn charge(&mut self, id: FeedId, work: usize) {
-        if self.get(id).is_given_up {
+        if !self.is_wanted(id) {
             return;
         }
         self.usage.add_matching(id, work * COMPARISON_NS);
@@ -221,7 +221,7 @@ impl OpenFeeds {
     /// Counts updates that a feed is sent, or work that is worth as much.
     #[inline]
     pub(super) fn charge_updates(&mut self, id: FeedId, updates: usize) {
-        if self.get(id).is_given_up {
+        if !self.is_wanted(id) {
             return;
         }
         self.usage.add_matching(id, updates * UPDATE_NS);

@@ -86,7 +86,7 @@ impl Groups {
         let each = |tally| vec![tally; self.totals.len()];
         let mut groups = BTreeMap::new();
         if let Some(table) = self.counted_table(plan) {
-            return Ok([(Vec::new(), each(Tally::of_rows(tables.len(table))))].into());
+            return Ok([(Vec::new(), each(Tally::of(tables.len(table), 0)))].into());
         }
         if self.keys.is_empty() {
             groups.insert(Vec::new(), each(Tally::default()));

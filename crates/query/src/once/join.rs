@@ -304,7 +304,7 @@ fn key_part(column: Column, waiting: &[usize], untested: &[Filter]) -> Option<Ke
     }
     untested.iter().find_map(|filter| match filter.unmarked() {
         Filter::In(ours, values) if *ours == column => {
-            values.only_value().cloned().map(KeyPart::Constant)
+            values.only_value().map(|it| KeyPart::Constant(it.into_owned()))
         }
         _ => None,
     })

@@ -1,7 +1,5 @@
 //! Adding numbers up, for every `SUM` and `AVG`.
 
-use std::hash::{Hash, Hasher};
-
 use reprise_types::write::operand;
 use reprise_types::{Error, Field, Malformed, Type, Value};
 
@@ -16,13 +14,6 @@ pub(super) struct Sum {
     pub(super) integer: i128,
     float: f64,
     saw_non_finite: bool,
-}
-
-impl Hash for Sum {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let float = (self.float.to_bits(), self.saw_non_finite);
-        (self.count, self.integer, float).hash(hasher);
-    }
 }
 
 impl Sum {

@@ -1,7 +1,5 @@
 //! `COUNT`, `SUM`, `MIN` and `MAX`.
 
-use std::hash::{Hash, Hasher};
-
 use reprise_types::{Data, Error, Field, Type};
 
 use super::sum::Sum;
@@ -29,13 +27,6 @@ pub(crate) struct Tally<'a> {
     sum: Sum,
     /// The row whose value stands for the group's.
     chosen: Option<RowRef<'a>>,
-}
-
-/// A live total has no chosen row.
-impl Hash for Tally<'_> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.sum.hash(hasher);
-    }
 }
 
 impl Total {
@@ -92,9 +83,10 @@ fn sum_type(Field { name, ty }: &Field) -> Result<Type, Error> {
 }
 
 impl<'a> Tally<'a> {
-    pub(crate) fn of_rows(count: u64) -> Self {
+    /// The reverse of [`numbers`](Self::numbers).
+    pub(crate) fn of(count: u64, sum: i128) -> Self {
         let mut tally = Self::default();
-        tally.sum.count = count;
+        (tally.sum.count, tally.sum.integer) = (count, sum);
         tally
     }
 
@@ -129,28 +121,15 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Whether it has counted and added up the same as another.
-    pub(crate) fn has_numbers_of(&self, other: &Self) -> bool {
-        (self.sum.count, self.sum.integer) == (other.sum.count, other.sum.integer)
-    }
-
-    /// Takes back what another has added up. It is for counts, and sums of whole numbers. The result may be a
-    /// difference, whose count is below zero.
-    pub(crate) fn subtract(&mut self, other: &Tally<'_>) {
-        self.sum.count = self.sum.count.wrapping_sub(other.sum.count);
-        self.sum.integer -= other.sum.integer;
-    }
-
-    /// Takes in what another has added up, under the same conditions.
-    pub(crate) fn absorb(&mut self, other: &Tally<'_>) {
-        self.sum.count = self.sum.count.wrapping_add(other.sum.count);
-        self.sum.integer += other.sum.integer;
+    /// Its count, and its sum if that is of whole numbers.
+    pub(crate) fn numbers(&self) -> (u64, i128) {
+        (self.sum.count, self.sum.integer)
     }
 
     /// Appends the result.
     pub(crate) fn pack(&self, total: Total, field: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
         match (total, self.chosen) {
-            (Total::Rows | Total::Count(_), _) => row.extend(self.sum.count.to_packed()),
+            (Total::Rows | Total::Count(_), _) => self.sum.count.pack(row),
             (Total::Sum(_), _) => return self.sum.pack(field, row),
             (_, None) => row.push(0),
             (Total::Plain(column), Some(chosen)) => row.extend(chosen.packed(column.place)),

@@ -84,7 +84,14 @@ impl<'a> Datum<'a> {
 
     #[inline]
     pub(super) fn number(packed: &[u8]) -> Self {
-        Self::Number((packed.iter()).fold(0, |bits, &byte| bits << 8 | u128::from(byte)))
+        Self::Number(match *packed {
+            [a, b, c, d] => u32::from_be_bytes([a, b, c, d]).into(),
+            [a, b, c, d, e, f, g, h] => u64::from_be_bytes([a, b, c, d, e, f, g, h]).into(),
+            _ => packed.try_into().map_or_else(
+                |_| (packed.iter()).fold(0, |bits, &byte| bits << 8 | u128::from(byte)),
+                u128::from_be_bytes,
+            ),
+        })
     }
 
     /// What a copy of it takes beyond its own size.
@@ -92,6 +99,13 @@ impl<'a> Datum<'a> {
         match self {
             Self::Bytes(bytes) => bytes.len(),
             _ => 0,
+        }
+    }
+
+    pub(crate) fn borrowed(&self) -> Datum<'_> {
+        match self {
+            Self::Bytes(bytes) => Datum::Bytes(Cow::Borrowed(bytes)),
+            other => other.clone(),
         }
     }
 

@@ -4,11 +4,11 @@
 //! be treated as false, and queries that differ only in spelling are equal.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use reprise_types::{Table, Type};
+use smallvec::SmallVec;
 
 use super::{Column, ColumnSet, Cut, Datum, Pattern, Subquery, ValueSet};
 use crate::limits::{COMPARISONS_PER_PATTERN, PATTERN_PLAN_BYTES};
@@ -53,12 +53,18 @@ impl Filter {
 
     /// Marks a filter as a visibility rule.
     pub(crate) fn into_rule(self) -> Self {
-        Self::all(vec![Self::Rule(Box::new(self))])
+        match &self {
+            Self::In(_, values) if !values.is_empty() => Self::Rule(Box::new(self)),
+            _ => Self::all(vec![Self::Rule(Box::new(self))]),
+        }
     }
 
     pub(crate) fn all(mut parts: Vec<Self>) -> Self {
         let merge = |parts: Vec<Self>| {
-            let parts = parts.into_iter().flat_map(Self::into_conjuncts);
+            let parts = match parts.iter().any(|it| matches!(it, Self::All(_))) {
+                true => parts.into_iter().flat_map(Self::into_conjuncts).collect(),
+                false => parts,
+            };
             Self::combine(parts, ValueSet::intersection, Self::All, Self::NEVER)
         };
         if parts.iter().all(|part| part.rules().next().is_none()) {
@@ -81,29 +87,32 @@ impl Filter {
             Self::Any(alternatives) => alternatives,
             _ => vec![part],
         });
-        Self::combine(parts, ValueSet::union, Self::Any, Self::ALWAYS)
+        Self::combine(parts.collect(), ValueSet::union, Self::Any, Self::ALWAYS)
     }
 
     /// Merges the tests on each column, and sorts. One `decisive` part stands for the whole.
     fn combine(
-        parts: impl Iterator<Item = Self>,
+        mut kept: Vec<Self>,
         merge: fn(&[ValueSet]) -> ValueSet,
         node: fn(Vec<Self>) -> Self,
         decisive: Self,
     ) -> Self {
-        let mut by_column = BTreeMap::<_, Vec<_>>::new();
-        let mut kept = Vec::new();
-        for part in parts {
-            match part {
-                Self::In(column, values) => by_column.entry(column).or_default().push(values),
-                _ => kept.push(part),
-            }
-        }
-        kept.extend(by_column.into_iter().map(|(column, sets)| match &sets[..] {
-            [only] => Self::In(column, only.clone()),
-            _ => Self::among(column, merge(&sets)),
-        }));
         kept.sort_unstable();
+        let share_a_column = |left: &Self, right: &Self| matches!((left, right), (Self::In(left, _), Self::In(right, _)) if left == right);
+        if kept.windows(2).any(|it| share_a_column(&it[0], &it[1])) {
+            let merged = |run: &[Self]| match run {
+                [Self::In(column, _), _, ..] => {
+                    let sets = run.iter().filter_map(|it| match it {
+                        Self::In(_, values) => Some(values.clone()),
+                        _ => None,
+                    });
+                    Self::among(*column, merge(&SmallVec::<[_; 4]>::from_iter(sets)))
+                }
+                _ => run[0].clone(),
+            };
+            kept = kept.chunk_by(share_a_column).map(merged).collect();
+            kept.sort_unstable();
+        }
         kept.dedup();
 
         match kept.len() {
@@ -246,16 +255,24 @@ impl Filter {
         }
     }
 
-    /// Whether the two are the same, apart from what their subqueries read.
-    pub(crate) fn has_template_of(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Subquery(own), Self::Subquery(other)) => own.has_template_of(other),
-            (Self::Rule(own), Self::Rule(other)) => own.has_template_of(other),
-            (Self::All(own), Self::All(other)) | (Self::Any(own), Self::Any(other)) => {
-                own.len() == other.len()
-                    && own.iter().zip(other).all(|it| it.0.has_template_of(it.1))
-            }
-            _ => self == other,
+    /// The same, with its subqueries [hollow](Subquery::hollow). They keep their places, and none is merged with another.
+    pub(crate) fn hollow(&self) -> Self {
+        let each = |parts: &[Self]| parts.iter().map(Self::hollow).collect();
+        match self {
+            Self::Subquery(subquery) => Self::Subquery(Arc::new(subquery.hollow())),
+            Self::Rule(rule) => Self::Rule(Box::new(rule.hollow())),
+            Self::All(parts) => Self::All(each(parts)),
+            Self::Any(parts) => Self::Any(each(parts)),
+            test => test.clone(),
+        }
+    }
+
+    pub(crate) fn has_subqueries(&self) -> bool {
+        match self {
+            Self::Subquery(_) => true,
+            Self::Rule(rule) => rule.has_subqueries(),
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::has_subqueries),
+            _ => false,
         }
     }
 
@@ -370,7 +387,7 @@ impl Filter {
         let Self::In(column, values) = self else {
             return None;
         };
-        match *values.only_value()? {
+        match values.only_value()? {
             Datum::Number(number) => Some((column.place, number)),
             _ => None,
         }
@@ -389,7 +406,7 @@ impl Filter {
     /// Its comparisons and listed values, with those of its subqueries.
     pub(crate) fn size(&self) -> usize {
         match self {
-            Self::In(_, values) => values.spans().len(),
+            Self::In(_, values) => values.len(),
             Self::Subquery(subquery) => 1 + subquery.rows.filter.size(),
             Self::Rule(rule) => rule.size(),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::size).sum(),
@@ -401,7 +418,7 @@ impl Filter {
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::In(_, values) => size_of_val(values.spans()) + values.text_bytes(),
+                Self::In(_, values) => values.len() * size_of::<[Cut; 2]>() + values.text_bytes(),
                 Self::Subquery(subquery) => size_of::<Subquery>() + subquery.rows.filter.bytes(),
                 Self::Rule(rule) => rule.bytes(),
                 Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::bytes).sum(),
@@ -412,10 +429,9 @@ impl Filter {
 
     /// Its comparisons times its size, and the same for each of its subqueries.
     pub(crate) fn intricacy(&self) -> usize {
-        let inner = self
-            .subqueries()
-            .into_iter()
-            .map(|it| it.rows.filter.intricacy());
+        let inner = self.has_subqueries().then(|| self.subqueries());
+        let inner = inner.into_iter().flatten();
+        let inner = inner.map(|it| it.rows.filter.intricacy());
         self.comparisons() * self.size() + inner.sum::<usize>()
     }
 
@@ -432,7 +448,8 @@ impl Filter {
             };
             let least = |start: &Cut| Some(number(start)? + u64::from(start.is_after));
             let most = |end: &Cut| number(end)?.checked_sub((!end.is_after).into());
-            let range = match values.spans() {
+            let spans = (values.len() == 1).then(|| values.spans())?;
+            let range = match &spans[..] {
                 [[start, end]] if *start == Cut::FIRST => [0, most(end)?],
                 [[start, end]] if *end == Cut::LAST => [least(start)?, u64::MAX],
                 [[start, end]] => [least(start)?, most(end)?],

@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use reprise_store::{Direction, KeyRange};
 use reprise_types::{Index, IndexId, Table, Type};
+use smallvec::SmallVec;
 
 use super::cross::Cross;
 use super::{Cut, Datum, Filter, Region, SortKey, Source, ValueSet, without_option};
@@ -23,7 +24,7 @@ pub(crate) struct Merit {
 pub(super) struct Fit<'a> {
     pub(super) index: IndexId,
     /// The sets on its leading columns. All but the last are lists.
-    sets: Vec<(&'a Type, &'a ValueSet)>,
+    sets: SmallVec<[(&'a Type, &'a ValueSet); 4]>,
     pub(super) cross: Option<Cross>,
     pub(super) order: Option<Direction>,
     pub(super) merit: Merit,
@@ -51,7 +52,7 @@ impl<'a> Fit<'a> {
         max_ranges: usize,
     ) -> Self {
         let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
-        let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
+        let (mut sets, mut merit, mut ranges) = (SmallVec::<[_; 4]>::new(), Merit::default(), 1);
 
         // An entry that need not be unique ends with the primary key, so a range can start among ties.
         let tie_break = table.indexes[0].columns.iter();
@@ -60,7 +61,7 @@ impl<'a> Fit<'a> {
             let Some(values) = region.values(place) else {
                 break;
             };
-            ranges *= values.spans().len();
+            ranges *= values.len();
             if ranges > max_ranges && !sets.is_empty() {
                 break;
             }
@@ -77,7 +78,7 @@ impl<'a> Fit<'a> {
         }
 
         let places = index.columns.iter().chain(tie_break).copied();
-        let by_place = Vec::from_iter(places.zip(sets.iter().map(|(_, values)| *values)));
+        let by_place = SmallVec::<[_; 4]>::from_iter(places.zip(sets.iter().map(|(_, values)| *values)));
         let keeps_to_rule = rule.holds_within(&by_place);
 
         let is_ranged = sets.last().is_some_and(|(_, values)| !values.is_list());
@@ -112,30 +113,16 @@ impl<'a> Fit<'a> {
         let Some(((ty, last), lists)) = self.sets.split_last() else {
             return vec![KeyRange::all()];
         };
-        let prefixes = lists
-            .iter()
-            .fold(vec![Vec::new()], |prefixes, (ty, values)| {
-                let extend = |prefix| {
-                    values
-                        .listed()
-                        .map(move |datum| extended(prefix, ty, datum))
-                };
-                prefixes
-                    .iter()
-                    .map(Vec::as_slice)
-                    .flat_map(extend)
-                    .collect()
-            });
-        let ranges = |prefix| {
-            last.spans()
-                .iter()
-                .map(move |span| key_range(prefix, ty, span))
-        };
-        prefixes
-            .iter()
-            .map(Vec::as_slice)
-            .flat_map(ranges)
-            .collect()
+        let (mut prefixes, spans) = (vec![Vec::new()], last.spans());
+        for (ty, values) in lists {
+            let extend = |prefix| (values.listed()).map(move |it| extended(prefix, ty, &it));
+            prefixes = prefixes.iter().map(Vec::as_slice).flat_map(extend).collect();
+        }
+        let (mut ranges, mut key) = (Vec::with_capacity(prefixes.len() * spans.len()), Vec::with_capacity(64));
+        for prefix in &prefixes {
+            ranges.extend(spans.iter().map(|span| key_range(prefix, ty, span, &mut key)));
+        }
+        ranges
     }
 }
 
@@ -195,22 +182,26 @@ fn extended(prefix: &[u8], ty: &Type, datum: &Datum<'_>) -> Vec<u8> {
     key
 }
 
-fn key_range(prefix: &[u8], ty: &Type, [start, end]: &[Cut; 2]) -> KeyRange {
-    let (low, high) = (
-        extended(prefix, ty, &start.datum),
-        extended(prefix, ty, &end.datum),
-    );
+/// `keys` is room to work in.
+fn key_range(prefix: &[u8], ty: &Type, [start, end]: &[Cut; 2], keys: &mut Vec<u8>) -> KeyRange {
+    keys.clear();
+    let [middle, _] = [start, end].map(|cut| {
+        keys.extend_from_slice(prefix);
+        cut.datum.write_key(ty, keys);
+        keys.len()
+    });
+    let (low, high) = keys.split_at(middle);
     let lower = match start.is_after {
         _ if start.datum == Datum::Null && !matches!(ty, Type::Option(_)) => {
             Bound::Included(prefix)
         }
-        true => Bound::Excluded(&low[..]),
-        false => Bound::Included(&low[..]),
+        true => Bound::Excluded(low),
+        false => Bound::Included(low),
     };
     let upper = match end.is_after {
         _ if end.datum == Datum::Top => Bound::Included(prefix),
-        true => Bound::Included(&high[..]),
-        false => Bound::Excluded(&high[..]),
+        true => Bound::Included(high),
+        false => Bound::Excluded(high),
     };
     KeyRange::new(lower, upper)
 }

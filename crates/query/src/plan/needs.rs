@@ -212,7 +212,8 @@ fn samples(filter: &Filter) -> ValueSet {
     let mut samples = vec![Datum::Number(1), Datum::Number(2)];
     let Ok(_) = filter.replace(&mut |test| {
         if let Filter::In(_, values) = test {
-            let ends = values.spans().iter().flatten();
+            let spans = values.spans();
+            let ends = spans.iter().flatten();
             samples.extend(ends.flat_map(|it| neighbours(&it.datum)));
         }
         Ok::<_, Infallible>(Filter::ALWAYS)

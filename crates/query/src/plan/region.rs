@@ -3,14 +3,14 @@
 //! This is disjunctive normal form with a ceiling. Where multiplying out would pass it, some
 //! alternatives are blurred into one that covers them all.
 
-use std::collections::BTreeMap;
+use smallvec::{SmallVec, smallvec};
 
 use super::{Column, Filter, ValueSet};
 use crate::limits::{MAX_REGION_SPANS, MAX_REGIONS};
 
-/// The rows whose columns are each in their set. With no columns, it is every row.
+/// The rows whose columns are each in their set. With no columns, it is every row. The columns are in order.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Region(BTreeMap<u16, ValueSet>);
+pub(crate) struct Region(SmallVec<[(u16, ValueSet); 2]>);
 
 impl Region {
     /// Regions that between them hold every row of one table that could pass the filter.
@@ -18,7 +18,7 @@ impl Region {
         match filter {
             Filter::Rule(rule) => Self::covering(rule, side),
             Filter::In(column, values) if column.side == side => {
-                vec![Self([(column.place, values.clone())].into())]
+                vec![Self(smallvec![(column.place, values.clone())])]
             }
             Filter::In(..) | Filter::Compare(..) | Filter::Like(..) | Filter::Subquery(_) => {
                 vec![Self::default()]
@@ -31,6 +31,9 @@ impl Region {
                     true => vec![Self::blur(&regions)],
                     false => regions,
                 }
+            }
+            Filter::All(parts) if !parts.iter().any(is_compound) => {
+                Vec::from_iter(Self::of_tests(parts, side))
             }
             Filter::All(parts) => parts.iter().fold(vec![Self::default()], |so_far, part| {
                 Self::multiply(so_far, Self::covering(part, side))
@@ -57,38 +60,53 @@ impl Region {
         left.iter().flat_map(overlaps).collect()
     }
 
-    fn overlap(&self, other: &Self) -> Option<Self> {
-        let mut columns = self.0.clone();
-        for (&place, values) in &other.0 {
-            let common = match columns.remove(&place) {
-                Some(ours) if ours != *values => ValueSet::intersection(&[ours, values.clone()]),
-                _ => values.clone(),
-            };
-            if common.is_empty() {
-                return None;
+    /// That of conjuncts which have no alternatives, unless they contradict each other.
+    pub(crate) fn of_tests(tests: &[Filter], side: usize) -> Option<Self> {
+        let mut region = Self::default();
+        for test in tests {
+            if let Filter::In(column, values) = test.unmarked()
+                && column.side == side
+            {
+                region.narrow(column.place, values)?;
             }
-            columns.insert(place, common);
         }
-        Some(Self(columns))
+        Some(region)
+    }
+
+    fn overlap(&self, other: &Self) -> Option<Self> {
+        let mut region = self.clone();
+        (other.columns()).try_for_each(|(place, values)| region.narrow(place, values))?;
+        Some(region)
+    }
+
+    /// It fails if no row is left.
+    fn narrow(&mut self, place: u16, values: &ValueSet) -> Option<()> {
+        let at = self.0.partition_point(|it| it.0 < place);
+        match self.0.get_mut(at).filter(|it| it.0 == place) {
+            Some((_, ours)) if ours == values => {}
+            Some((_, ours)) => *ours = ours.overlap(values),
+            None => self.0.insert(at, (place, values.clone())),
+        }
+        (!self.0[at].1.is_empty()).then_some(())
     }
 
     /// The smallest region that holds all of these, of which there is at least one.
     fn blur(regions: &[Self]) -> Self {
-        let union = |&place: &u16| {
+        let union = |&(place, _): &(u16, ValueSet)| {
             let sets = regions.iter().map(|region| region.values(place).cloned());
             let mut sets = sets.collect::<Option<Vec<_>>>()?;
             sets.dedup();
             Some((place, ValueSet::union(&sets)))
         };
-        Self(regions[0].0.keys().filter_map(union).collect())
+        Self(regions[0].0.iter().filter_map(union).collect())
     }
 
     pub(crate) fn values(&self, place: u16) -> Option<&ValueSet> {
-        self.0.get(&place)
+        self.0.iter().find(|it| it.0 == place).map(|it| &it.1)
     }
 
     pub(crate) fn columns(&self) -> impl Iterator<Item = (u16, &ValueSet)> {
-        self.0.iter().map(|(&place, values)| (place, values))
+        self.0.iter().map(|(place, values)| (*place, values))
     }
 
     /// The filter that just its rows pass.
@@ -100,7 +118,11 @@ impl Region {
     }
 }
 
+fn is_compound(conjunct: &Filter) -> bool {
+    matches!(conjunct.unmarked(), Filter::All(_) | Filter::Any(_) | Filter::Rule(_))
+}
+
 fn spans(regions: &[Region]) -> usize {
     let sets = regions.iter().flat_map(Region::columns);
-    sets.map(|(_, values)| values.spans().len()).sum()
+    sets.map(|(_, values)| values.len()).sum()
 }

@@ -7,7 +7,6 @@ use super::{Access, ColumnSet, Cover, Edge, Filter, Halt, RowRef, SortKey, Sourc
 use crate::Budget;
 use crate::limits::{
     LEAST_MERGED_READ_ROWS, MAX_MERGED_RANGES, MAX_PARTIAL_ORDER_KEYS, MERGED_READ_FACTOR,
-    THIN_STRIP_FACTOR,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,7 +66,7 @@ impl Selection {
 
     /// Whether a row alone decides if it belongs.
     pub(crate) fn is_resolved(&self) -> bool {
-        self.top.is_none() && self.filter.subqueries().is_empty()
+        self.top.is_none() && !self.filter.has_subqueries()
     }
 
     /// Appends its table, and those of its subqueries.
@@ -97,40 +96,7 @@ impl Selection {
         self.read_up_to(usize::MAX, &access, tables, budget)
     }
 
-    /// Those of them that another selection of the same table does not have.
-    pub(crate) fn read_except<'a>(
-        &self,
-        other: &Self,
-        tables: &'a Tables,
-        budget: &mut Budget,
-    ) -> Result<Vec<RowRef<'a>>, Error> {
-        let mut rows = Vec::new();
-        for part in self.except(other, tables.schema()) {
-            let access = part.access_for_strip(tables.schema());
-            rows.append(&mut part.read_up_to(usize::MAX, &access, tables, budget)?);
-        }
-        Ok(rows)
-    }
-
-    /// An index on `(x, y)` would be read along the whole of a strip that is thin in `y`, so one on `y` is preferred.
-    fn access_for_strip(&self, schema: &Schema) -> Access {
-        let width = |test: &Filter| match test {
-            Filter::In(_, values) if !values.is_list() && values.closed_ends() == 2 => {
-                Some(values.width())
-            }
-            _ => None,
-        };
-        let thin = match self.filter.conjuncts() {
-            [first, second] => width(first)
-                .zip(width(second))
-                .and_then(|(wide, thin)| (thin < wide / THIN_STRIP_FACTOR).then_some(second)),
-            _ => None,
-        };
-        let along = thin.map(|it| self.with_filter(it.clone()).access(schema, 0, &[]));
-        (along.filter(Access::is_narrowed)).unwrap_or_else(|| self.access(schema, 0, &[]))
-    }
-
-    /// Selections that between them have each of those rows once.
+    /// Selections that between them have, once, each of its rows that another of the same table does not have.
     pub(crate) fn except(&self, other: &Self, schema: &Schema) -> Vec<Self> {
         let whole = || vec![self.filter.except(&other.filter, schema.table(self.table))];
         let parts = self.strips_outside(&other.filter).unwrap_or_else(whole);
@@ -176,13 +142,11 @@ impl Selection {
     }
 
     /// How many rows pass the filter, if that can be told without reading them.
-    pub(crate) fn count(&self, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
+    pub(crate) fn count(&self, access: &Access, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
         if self.filter == Filter::ALWAYS {
             return Some(Ok(tables.len(self.table)));
         }
-        let count = self
-            .access(tables.schema(), 0, &[])
-            .count(&self.filter, tables, budget)?;
+        let count = access.count(&self.filter, tables, budget)?;
         Some(count.map(|it| it as u64))
     }
 
@@ -250,13 +214,13 @@ impl Selection {
             .iter()
             .enumerate()
             .filter_map(|(place, test)| match test {
-                Filter::In(column, values) if values.is_list() && values.spans().len() > 1 => {
+                Filter::In(column, values) if values.is_list() && values.len() > 1 => {
                     Some((place, *column, values))
                 }
                 _ => None,
             });
         let (place, column, values) = lists.next()?;
-        if self.has_rule() || lists.next().is_some() || values.spans().len() > MAX_MERGED_RANGES {
+        if self.has_rule() || lists.next().is_some() || values.len() > MAX_MERGED_RANGES {
             return None;
         }
         let part = |span: &[_; 2]| {
@@ -296,7 +260,7 @@ impl Selection {
         (best, keys)
     }
 
-    fn read_up_to<'a>(
+    pub(crate) fn read_up_to<'a>(
         &self,
         count: usize,
         access: &Access,

@@ -140,7 +140,7 @@ impl Subquery {
         schema: &Schema,
         budget: &mut Budget,
     ) -> Result<Filter, Error> {
-        let count = found.values.spans().len();
+        let count = found.values.len();
         if count > MAX_FOUND_VALUES && !self.is_join {
             return Err(ErrorCode::QueryTooCostly
                 .because(format!("{FINDS_TOO_MUCH} {MAX_FOUND_VALUES} values")));
@@ -152,10 +152,13 @@ impl Subquery {
         Ok(self.given(found, &columns[usize::from(self.column)].ty))
     }
 
-    /// Whether the two come to the same test when they find the same.
-    pub(super) fn has_template_of(&self, other: &Self) -> bool {
-        let template = |it: &Self| (it.test, it.shift, it.is_join);
-        self.subject == other.subject && template(self) == template(other)
+    /// The same without the conditions of its rows. It comes to the same test when it is given the same values.
+    pub(super) fn hollow(&self) -> Self {
+        Self {
+            subject: self.subject.clone(),
+            rows: self.rows.with_filter(Filter::NEVER),
+            ..*self
+        }
     }
 
     /// `ty` is that of the column that it selects.
@@ -167,7 +170,7 @@ impl Subquery {
             (Test::NotIn, Some(_)) => found.values.complement(),
             (Test::Compare(_), None) => return Filter::NEVER,
             (Test::Compare(comparison), Some(value)) => {
-                ValueSet::that_compare(comparison, self.shifted(value, ty))
+                ValueSet::that_compare(comparison, self.shifted(value.into_owned(), ty))
             }
         };
         match &self.subject {
@@ -208,12 +211,12 @@ impl Subquery {
         }
     }
 
-    fn shifted(&self, value: &Datum<'static>, ty: &Type) -> [Cut; 2] {
-        match (value, integer_range(without_option(ty))) {
+    fn shifted(&self, value: Datum<'static>, ty: &Type) -> [Cut; 2] {
+        match (&value, integer_range(without_option(ty))) {
             (Datum::Number(from_least), Some(range)) => {
                 locate_integer(range.0 + *from_least as i128 + self.shift, range)
             }
-            _ => Cut::around(value.clone()),
+            _ => Cut::around(value),
         }
     }
 }

@@ -1,9 +1,12 @@
 //! Sets of one column's values. Every test of a column against constants comes down to one, so
 //! `a IN (1, 2)` and `a = 2 OR a = 1` are the same thing to everything that follows.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use super::Datum;
+use smallvec::SmallVec;
+
+use super::{Datum, Numbers};
 use crate::sql::Comparison;
 
 /// A place between values: just before one, or just after it.
@@ -35,28 +38,72 @@ impl Cut {
 
 /// Spans of values, each between two cuts. They are in order and do not touch.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ValueSet(Arc<[[Cut; 2]]>);
+pub(crate) struct ValueSet(Form);
+
+/// A set has the first of these that it can. Keys are mostly lists of numbers, which as spans would take six times the room.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Form {
+    Among(Numbers),
+    /// There is at least one, and null is left out too.
+    AllBut(Numbers),
+    Spans(Arc<[[Cut; 2]]>),
+}
+
+type Spans = SmallVec<[[Cut; 2]; 2]>;
+type Buffer = SmallVec<[u128; 16]>;
+
+/// The number that lies between two cuts, if that is all that does.
+fn number_between(start: &Cut, end: &Cut) -> Option<u128> {
+    match start.datum {
+        Datum::Number(number) if start.datum == end.datum => Some(number),
+        _ => None,
+    }
+}
 
 impl ValueSet {
     /// The values in any of the spans.
     pub(crate) fn of(spans: impl IntoIterator<Item = [Cut; 2]>) -> Self {
-        let spans = Vec::from_iter(spans);
-        Self::joined(spans.iter().filter(|[start, end]| start < end).collect())
+        let spans = Spans::from_iter(spans.into_iter().filter(|[start, end]| start < end));
+        match spans.len() {
+            0 | 1 => Self::apart(spans),
+            _ => Self::joined(spans.iter().collect()),
+        }
+    }
+
+    /// For spans that are in order and do not touch.
+    fn apart(spans: Spans) -> Self {
+        let points = spans.iter().map(|[start, end]| number_between(start, end));
+        if let Some(numbers) = points.collect::<Option<Buffer>>() {
+            return Self::among(&numbers);
+        }
+        let is_open = matches!(&spans[..], [[first, _], .., [_, last]] if *first == Cut::FIRST && *last == Cut::LAST);
+        let gaps = (spans.windows(2)).map(|pair| number_between(&pair[0][1], &pair[1][0]));
+        match is_open.then(|| gaps.collect::<Option<Buffer>>()).flatten() {
+            Some(numbers) => Self(Form::AllBut(Numbers::sorted(&numbers))),
+            None => Self(Form::Spans(spans[..].into())),
+        }
+    }
+
+    /// For numbers that are in order, with no repeats.
+    pub(crate) fn among(numbers: &[u128]) -> Self {
+        Self(Form::Among(Numbers::sorted(numbers)))
     }
 
     /// The values given, but for null, which equals nothing.
     pub(crate) fn list<'a>(values: impl IntoIterator<Item = Datum<'a>>) -> Self {
-        let values = values.into_iter().filter(|datum| *datum != Datum::Null);
-        Self::of(values.map(|datum| Cut::around(datum.into_owned())))
-    }
-
-    /// The same for values that are in order, with no repeats and no null.
-    pub(crate) fn sorted_list<'a>(values: impl Iterator<Item = &'a Datum<'a>>) -> Self {
-        Self(
-            values
-                .map(|it| Cut::around(it.clone().into_owned()))
-                .collect(),
-        )
+        let (mut numbers, mut others) = (Vec::new(), Vec::new());
+        for value in values {
+            match value {
+                Datum::Null => {}
+                Datum::Number(number) => numbers.push(number),
+                other => others.push(other.into_owned()),
+            }
+        }
+        if others.is_empty() {
+            return Self(Form::Among(Numbers::of(numbers)));
+        }
+        let all = numbers.into_iter().map(Datum::Number).chain(others);
+        Self::of(all.map(Cut::around))
     }
 
     /// The values that compare so with the constant between two cuts.
@@ -72,7 +119,8 @@ impl ValueSet {
     }
 
     pub(crate) fn union(sets: &[Self]) -> Self {
-        Self::joined(sets.iter().flat_map(Self::spans).collect())
+        let spans = Vec::from_iter(sets.iter().map(Self::spans));
+        Self::joined(spans.iter().flat_map(|it| it.iter()).collect())
     }
 
     /// Of no sets, it is empty.
@@ -83,12 +131,17 @@ impl ValueSet {
 
     /// A planner may do this for each of a query's conditions, with a long list and a set of a few spans.
     /// So it searches the longer, and copies whole runs of it.
-    fn overlap(&self, other: &Self) -> Self {
-        let (few, many) = match self.0.len() <= other.0.len() {
-            true => (&self.0, &other.0),
-            false => (&other.0, &self.0),
+    pub(crate) fn overlap(&self, other: &Self) -> Self {
+        let (few, many) = match self.len() <= other.len() {
+            true => (self, other),
+            false => (other, self),
         };
-        let mut spans = Vec::new();
+        for (list, test) in [(few, many), (many, few)] {
+            if let Some(numbers) = list.numbers() {
+                return Self::keeping(numbers, |it| test.contains(&Datum::Number(it)));
+            }
+        }
+        let (few, many, mut spans) = (few.spans(), many.spans(), Spans::new());
         for [start, end] in few.iter() {
             let rest = &many[many.partition_point(|[_, theirs]| theirs <= start)..];
             let run = &rest[..rest.partition_point(|[theirs, _]| theirs < end)];
@@ -96,17 +149,35 @@ impl ValueSet {
                 continue;
             };
             let place = spans.len();
-            spans.extend_from_slice(run);
+            spans.extend(run.iter().cloned());
             spans[place][0] = first.max(start).clone();
             spans[place + run.len() - 1][1] = last.min(end).clone();
         }
-        Self(spans.into())
+        Self::apart(spans)
+    }
+
+    fn keeping(numbers: &Numbers, is_kept: impl Fn(u128) -> bool) -> Self {
+        let kept = Buffer::from_iter(numbers.iter().copied().filter(|&it| is_kept(it)));
+        match kept.len() == numbers.len() {
+            true => Self(Form::Among(numbers.clone())),
+            false => Self::among(&kept),
+        }
     }
 
     /// Its values that the other does not have.
     pub(crate) fn minus(&self, other: &Self) -> Self {
-        let (mut spans, mut others) = (Vec::new(), other.spans());
-        for [start, end] in self.spans() {
+        match (&self.0, &other.0) {
+            (Form::Among(own), Form::Among(others)) | (Form::AllBut(others), Form::AllBut(own)) => {
+                return Self::among(&Buffer::from_iter(own.lacking_in(others)));
+            }
+            (Form::Among(own), _) => {
+                return Self::keeping(own, |it| !other.contains(&Datum::Number(it)));
+            }
+            _ => {}
+        }
+        let (mut spans, own, others) = (Spans::new(), self.spans(), other.spans());
+        let mut others = &others[..];
+        for [start, end] in own.iter() {
             let mut start = start;
             while let [[from, to], rest @ ..] = others
                 && from < end
@@ -124,13 +195,13 @@ impl ValueSet {
                 spans.push([start.clone(), end.clone()]);
             }
         }
-        Self(spans.into())
+        Self::apart(spans)
     }
 
     fn joined(mut spans: Vec<&[Cut; 2]>) -> Self {
         // Those of each set are in order already, and this sort merges such runs.
         spans.sort_by_key(|[start, _]| start);
-        let mut joined: Vec<[Cut; 2]> = Vec::new();
+        let mut joined = Spans::new();
         for span @ [start, end] in spans {
             match joined.last_mut() {
                 Some([_, last]) if end <= last => {}
@@ -138,97 +209,180 @@ impl ValueSet {
                 _ => joined.push(span.clone()),
             }
         }
-        Self(joined.into())
+        Self::apart(joined)
     }
 
     /// The values, other than null, that are not in this set.
     pub(crate) fn complement(&self) -> Self {
-        let starts = [Cut::FIRST]
-            .into_iter()
-            .chain(self.0.iter().map(|[_, end]| end.clone()));
-        let ends = self
-            .0
-            .iter()
-            .map(|[start, _]| start.clone())
-            .chain([Cut::LAST]);
-        Self::of(starts.zip(ends).map(<[Cut; 2]>::from))
+        match &self.0 {
+            Form::Among(numbers) if !numbers.is_empty() => Self(Form::AllBut(numbers.clone())),
+            Form::AllBut(numbers) => Self(Form::Among(numbers.clone())),
+            _ => Self::of(gaps(&self.spans())),
+        }
     }
 
     #[inline]
     pub(crate) fn contains(&self, datum: &Datum<'_>) -> bool {
-        let is_passed = |cut: &Cut| (&cut.datum, cut.is_after) < (datum, true);
-        let place = self.0.partition_point(|[_, end]| is_passed(end));
-        self.0.get(place).is_some_and(|[start, _]| is_passed(start))
+        match (&self.0, datum) {
+            (Form::Among(numbers), Datum::Number(number)) => numbers.contains(*number),
+            (Form::AllBut(numbers), Datum::Number(number)) => !numbers.contains(*number),
+            (Form::Among(_), _) => false,
+            (Form::AllBut(_), _) => matches!(datum, Datum::Bytes(_)),
+            (Form::Spans(spans), _) => {
+                let is_passed = |cut: &Cut| (&cut.datum, cut.is_after) < (datum, true);
+                let place = spans.partition_point(|[_, end]| is_passed(end));
+                spans.get(place).is_some_and(|[start, _]| is_passed(start))
+            }
+        }
     }
 
     /// Whether the other has all of its values.
     pub(crate) fn is_within(&self, other: &Self) -> bool {
-        self.0.iter().all(|[start, end]| {
-            let place = other.0.partition_point(|[_, theirs]| theirs < end);
-            (other.0.get(place)).is_some_and(|[theirs, _]| theirs <= start)
-        })
+        match (self.numbers(), other.numbers()) {
+            _ if self == other => true,
+            (Some(own), _) => own.iter().all(|&it| other.contains(&Datum::Number(it))),
+            (None, Some(_)) => false,
+            (None, None) => {
+                let others = other.spans();
+                self.spans().iter().all(|[start, end]| {
+                    let place = others.partition_point(|[_, theirs]| theirs < end);
+                    (others.get(place)).is_some_and(|[theirs, _]| theirs <= start)
+                })
+            }
+        }
     }
 
-    pub(crate) fn spans(&self) -> &[[Cut; 2]] {
-        &self.0
+    /// For a list of numbers, these are made afresh.
+    pub(crate) fn spans(&self) -> Cow<'_, [[Cut; 2]]> {
+        let points = |numbers: &Numbers| {
+            Vec::from_iter(numbers.iter().map(|&it| Cut::around(Datum::Number(it))))
+        };
+        match &self.0 {
+            Form::Among(numbers) => points(numbers).into(),
+            Form::AllBut(numbers) => gaps(&points(numbers)).collect(),
+            Form::Spans(spans) => Cow::Borrowed(spans),
+        }
+    }
+
+    /// Its span, if it has just one, and that is not a single number.
+    pub(crate) fn only_range(&self) -> Option<&[Cut; 2]> {
+        match &self.0 {
+            Form::Spans(spans) if spans.len() == 1 => spans.first(),
+            _ => None,
+        }
+    }
+
+    /// Its values, if it is a list of numbers.
+    #[inline]
+    pub(crate) fn numbers(&self) -> Option<&Numbers> {
+        match &self.0 {
+            Form::Among(numbers) => Some(numbers),
+            _ => None,
+        }
+    }
+
+    /// Its spans, unless it has a form of its own.
+    fn written(&self) -> &[[Cut; 2]] {
+        match &self.0 {
+            Form::Spans(spans) => spans,
+            _ => &[],
+        }
+    }
+
+    /// How many spans it has.
+    pub(crate) fn len(&self) -> usize {
+        match &self.0 {
+            Form::Among(numbers) => numbers.len(),
+            Form::AllBut(numbers) => numbers.len() + 1,
+            Form::Spans(spans) => spans.len(),
+        }
     }
 
     /// The length of all the texts that it holds.
     pub(crate) fn text_bytes(&self) -> usize {
-        let cuts = self.0.iter().flatten();
+        let cuts = self.written().iter().flatten();
         cuts.map(|cut| cut.datum.text_bytes()).sum()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.len() == 0
     }
 
     /// Whether each span is a single value.
     pub(crate) fn is_list(&self) -> bool {
-        self.0.iter().all(|[start, end]| start.datum == end.datum)
+        !matches!(self.0, Form::AllBut(_))
+            && (self.written().iter()).all(|[start, end]| start.datum == end.datum)
     }
 
     /// The values of a set that [is a list](Self::is_list).
-    pub(crate) fn listed(&self) -> impl Iterator<Item = &Datum<'static>> {
-        self.0.iter().map(|[start, _]| &start.datum)
+    pub(crate) fn listed(&self) -> impl Iterator<Item = Datum<'_>> {
+        let numbers = self.numbers().map_or(&[][..], |it| it).iter();
+        let others = (self.written().iter()).map(|[start, _]| start.datum.borrowed());
+        numbers.map(|&it| Datum::Number(it)).chain(others)
     }
 
-    pub(crate) fn only_value(&self) -> Option<&Datum<'static>> {
-        self.listed()
-            .next()
-            .filter(|_| self.0.len() == 1 && self.is_list())
+    pub(crate) fn only_value(&self) -> Option<Datum<'_>> {
+        (self.listed().next()).filter(|_| self.len() == 1 && self.is_list())
     }
 
     /// A guess at how many values it has.
     pub(crate) fn width(&self) -> u64 {
         let width = |[start, end]: &[Cut; 2]| end.datum.rank().saturating_sub(start.datum.rank());
-        self.0.iter().map(width).fold(0, u64::saturating_add)
+        match self.0 {
+            Form::AllBut(_) => u64::MAX,
+            _ => (self.written().iter().map(width)).fold(0, u64::saturating_add),
+        }
     }
 
     /// How many of its two outer ends stop somewhere. With none, it rules out next to nothing.
     pub(crate) fn closed_ends(&self) -> u32 {
-        let has_floor = self
-            .0
-            .first()
-            .is_some_and(|[start, _]| start.datum != Datum::Null);
-        let has_ceiling = self.0.last().is_some_and(|[_, end]| *end != Cut::LAST);
-        u32::from(has_floor) + u32::from(has_ceiling)
+        match &self.0 {
+            Form::Among(numbers) => 2 * u32::from(!numbers.is_empty()),
+            Form::AllBut(_) => 0,
+            Form::Spans(spans) => {
+                let has_floor = spans[0][0].datum != Datum::Null;
+                u32::from(has_floor) + u32::from(spans[spans.len() - 1][1] != Cut::LAST)
+            }
+        }
     }
+
+    /// Starts to bring its values into the cache.
+    pub(crate) fn prefetch(&self) {
+        match &self.0 {
+            Form::Among(numbers) | Form::AllBut(numbers) => numbers.prefetch(),
+            Form::Spans(spans) => reprise_store::prefetch(&spans[..]),
+        }
+    }
+}
+
+/// What lies before, between and after some spans. Some may be empty.
+fn gaps(spans: &[[Cut; 2]]) -> impl Iterator<Item = [Cut; 2]> {
+    let ends = spans.iter().map(|[_, end]| end.clone());
+    let starts = spans.iter().map(|[start, _]| start.clone());
+    let gaps = [Cut::FIRST].into_iter().chain(ends).zip(starts.chain([Cut::LAST]));
+    gaps.map(<[Cut; 2]>::from)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The stretches between eight cuts, by the bits of `which`.
+    /// The stretches between eight cuts, by the bits of `which`. The cuts lie around three numbers, and at both ends.
     fn set(which: u32) -> ValueSet {
-        let cut = |it: u32| Cut {
-            datum: Datum::Number((it / 2).into()),
-            is_after: it % 2 == 1,
+        let cut = |it: u32| match it {
+            0 => Cut::FIRST,
+            7 => Cut::LAST,
+            _ => Cut {
+                datum: Datum::Number(it.div_ceil(2).into()),
+                is_after: it.is_multiple_of(2),
+            },
         };
         let has = |it: u32| which << 1 >> it & 1 == 1;
         let edges = Vec::from_iter((0..8).filter(|&it| has(it) != has(it + 1)));
-        ValueSet(edges.chunks(2).map(|it| [cut(it[0]), cut(it[1])]).collect())
+        let spans = Spans::from_iter(edges.chunks(2).map(|it| [cut(it[0]), cut(it[1])]));
+        let set = ValueSet::apart(spans.clone());
+        assert_eq!((&set.spans()[..], set.len()), (&spans[..], spans.len()));
+        set
     }
 
     #[test]
@@ -237,8 +391,22 @@ mod tests {
             let sets = [set(left), set(right)];
             assert_eq!(ValueSet::union(&sets), set(left | right));
             assert_eq!(ValueSet::intersection(&sets), set(left & right));
-            let spans = sets.iter().flat_map(ValueSet::spans).rev().cloned();
+            assert_eq!(sets[0].minus(&sets[1]), set(left & !right));
+            assert_eq!(sets[0].is_within(&sets[1]), left & !right == 0);
+            let spans = sets.iter().flat_map(|it| it.spans().into_owned()).rev();
             assert_eq!(ValueSet::of(spans), set(left | right));
+        }
+    }
+
+    #[test]
+    fn every_form_of_a_small_set_has_the_values_of_its_spans() {
+        for which in 0..128 {
+            assert_eq!(set(which).complement(), set(127 - which));
+            assert!(!set(which).contains(&Datum::Null));
+            for (number, bit) in [(0, 0), (1, 1), (2, 3), (3, 5), (4, 6)] {
+                let has = set(which).contains(&Datum::Number(number));
+                assert_eq!(has, which >> bit & 1 == 1);
+            }
         }
     }
 }

@@ -108,9 +108,7 @@ fn no_rows_are_loaded_by_a_plan_that_has_a_flip() {
 fn a_flip_in_an_anchor_is_caught() {
     for sql in &PLAIN[..3] {
         assert_caught(sql, |feeds| {
-            feeds.open.get_mut(FEED).anchors.as_mut().unwrap().list[0]
-                .last
-                .rank ^= 1;
+            feeds.open.get_mut(FEED).anchors.as_mut().unwrap().groups[0].extents[0][1][0] ^= 1;
         });
     }
 }
@@ -179,6 +177,15 @@ fn a_flip_in_what_a_probe_keeps_is_caught() {
         first(&mut feeds).kept.ladder = Ladder::default();
         assert_caught_by(feeds, step);
     }
+}
+
+#[test]
+fn a_flip_in_a_template_is_caught() {
+    assert_caught(DERIVED, |feeds| {
+        let query = feeds.open.get(FEED).query.clone();
+        let binding = feeds.derived.bound.get_mut(&FEED).unwrap();
+        binding.flip_bit_in_template(&query);
+    });
 }
 
 /// The move would add up a wrong difference, and then drop all that could show that.

@@ -1,331 +1,218 @@
-//! Binding a feed, and moving it when what its subqueries find has changed.
+//! Binding a feed, and taking it down its template again when what its subqueries find has changed.
 //!
-//! Whatever the feed alone has is moved where it stands: only the rows and the anchors that differ are touched.
-//! If others share it, or have the new one already, the feed changes over.
+//! Only the stages whose inputs have changed are filled in again. A probe that the feed alone has is moved where it
+//! stands: only the rows and the anchors that differ are touched. If others share it, or have the new one already, the feed
+//! changes over.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use reprise_store::Tables;
+use reprise_types::Error;
 use reprise_types::protocol::delta::Operation;
-use reprise_types::{Error, ErrorCode, TableId, probe};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::kin::Leaders;
-use super::settling::{read, signed};
-use super::{Batch, End};
+use super::regrouping::Mover;
+use super::settling::{Stale, read, signed};
+use super::template::{Plan, Stage, Template};
+use super::{Batch, Binding, End};
 use crate::Budget;
 use crate::limits::{
-    ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, OPENING_WORK, REBINDING_CHARGE,
+    ANCHOR_CHARGE, COMPARISONS_PER_UPDATE, OPENING_WORK, PREFETCH_DISTANCE, REBINDING_CHARGE,
     REBINDING_CHARGE_PER_VALUE, REBINDING_NS,
 };
 use crate::live::audit::check;
-use crate::live::probes::{Gives, Key, Ladder, Place, ProbeId, Probes};
-use crate::live::query::OUTPUT;
+use crate::live::probes::{Gives, Key, Ladder, Place, ProbeId};
 use crate::live::replay::Replay;
-use crate::live::step::Step;
-use crate::live::{FeedId, Feeds, LiveQuery};
-use crate::plan::{Filter, Resolver, Selection};
-
-/// The probes of a query's outer subqueries, in the order in which those are written.
-pub(super) type Answers = SmallVec<[ProbeId; 4]>;
+use crate::live::{FeedId, Feeds};
+use crate::plan::{Resolver, Selection};
 
 /// The rows that some feeds showed before the batch. They have left their lists.
 type LeftLists = FxHashMap<FeedId, Vec<Place>>;
 
-/// One feed's way through its subqueries.
-struct Walk<'w, 'a> {
-    feed: FeedId,
-    /// How many of its inputs are up to date.
-    done: usize,
+/// By stage, whether what it has found has changed.
+type Changed = SmallVec<[bool; 16]>;
+
+/// One feed's way through its template.
+pub(super) struct Walk<'w, 'a> {
+    pub(super) feed: FeedId,
     /// It reads the tables as of the moment at which all probes stand.
-    resolver: &'w Resolver<'a>,
-    /// The anchors that have been made for it.
-    anchors: usize,
-}
-
-/// The feeds that change over to other plain ones in a batch.
-#[derive(Default)]
-struct Changeovers {
-    /// By the plain feeds that they go from and to.
-    feeds: BTreeMap<[FeedId; 2], Vec<FeedId>>,
-    /// The old ones, each with a feed that left it. They are held until the end, so that no id is used twice.
-    held: Vec<(FeedId, FeedId)>,
-    leaders: Leaders,
-}
-
-/// The changes of a batch by their keys, for the tables that have needed that.
-type Changed<'a> = BTreeMap<TableId, FxHashMap<&'a [u8], &'a Step<'a>>>;
-
-/// The same selection, with what its subqueries have found in their place.
-fn filled_in(
-    selection: &Selection,
-    answers: &mut impl Iterator<Item = ProbeId>,
-    (probes, tables): (&Probes, &Tables),
-    budget: &mut Budget,
-) -> Result<Selection, Error> {
-    let filter = selection.filter.replace(&mut |test| match test {
-        Filter::Subquery(subquery) => {
-            let probe = probes.get(answers.next().expect("each subquery has a probe"));
-            let values = probe.kept.values.as_ref().expect("it gives values");
-            subquery.answered(values.found(), tables.schema(), budget)
-        }
-        _ => Ok(test.clone()),
-    })?;
-    Ok(match &selection.top {
-        Some(top) if top.limit == 0 => selection.with_filter(Filter::NEVER),
-        top => Selection {
-            top: top.clone(),
-            ..selection.with_filter(filter)
-        },
-    })
+    pub(super) resolver: &'w Resolver<'a>,
+    /// The comparisons and listed values of the stages that have been filled in for it.
+    pub(super) size: usize,
+    /// The anchors that have been made or moved for it.
+    pub(super) anchors: usize,
 }
 
 impl Feeds {
     /// Binds the feeds that are new, as of the start of the batch.
-    pub(super) fn bind_new(&mut self, replay: &mut Replay<'_>, tables: &Tables) {
+    pub(super) fn bind_new(&mut self, replay: &mut Replay<'_>) {
         let resolver = &*replay.resolver_at_start();
         while let Some(id) = self.derived.unbound.pop_first() {
-            self.derived.binding(id);
             let (query, mut walk) = (self.query(id), Walk::new(id, resolver));
-            self.work_for(&[id], |feeds, budget| {
-                let answers = feeds.answer_all(&query, &mut walk, budget)?;
-                if query.has_own_end() {
-                    return feeds.bind_end(&query, &answers, &mut walk, budget);
-                }
-                let plain = feeds.plain_of(&query, &answers, tables, budget)?;
-                let plain = feeds.hold_plain(plain, &mut walk)?;
-                feeds.follow_plain(id, plain);
-                Ok(())
-            });
+            let (plan, keys) = Plan::of(&query);
+            let template = self.derived.templates.hold(plan);
+            let plan = template.plan.clone();
+            (self.derived.bound).get_or_insert_with(id, || Binding::new(template));
+            self.work_for(&[id], |feeds, budget| feeds.bind(&plan, keys, &mut walk, budget));
+
             // A crowd may open its views all at once, and each is bound once for that.
-            let charge = binding_charge(&query, &walk);
-            let opening = charge.min(OPENING_WORK);
-            self.charge_for_binding(id, charge - opening);
+            walk.size = query.sides().map(|side| side.filter.size()).sum();
+            let opening = walk.charge().min(OPENING_WORK);
+            self.charge_for_binding(id, walk.charge() - opening);
             (self.open).charge_updates(id, opening / COMPARISONS_PER_UPDATE);
             self.silence();
         }
     }
 
+    fn bind(
+        &mut self,
+        plan: &Plan,
+        keys: Vec<Key>,
+        walk: &mut Walk<'_, '_>,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let (id, mut keys) = (walk.feed, keys.into_iter());
+        for stage in &plan.stages {
+            let key = match stage {
+                Some((stage, gives)) => Key {
+                    rows: self.fill_in(stage, walk, budget)?,
+                    gives: *gives,
+                },
+                None => keys.next().expect("the query has a key there"),
+            };
+            let probe = self.join_probe(key, walk, budget)?;
+            self.derived.binding(id).inputs.push(probe);
+        }
+        if plan.has_own_end() {
+            return self.bind_end(plan, walk, budget);
+        }
+        let plain = self.plain_of(plan, walk, budget)?;
+        let plain = self.hold_plain(plain, walk)?;
+        self.follow_plain(id, plain);
+        Ok(())
+    }
+
     /// Takes the feeds that are about to move out of their lists, so that they hear no more of those.
-    pub(super) fn leave_lists(&mut self, stale: &BTreeSet<FeedId>) -> LeftLists {
+    pub(super) fn leave_lists(&mut self, stale: &Stale) -> LeftLists {
         let mut lists = LeftLists::default();
-        for &id in stale {
+        for &(id, _) in &stale.inputs {
             let binding = self.derived.bound.get_mut(&id);
             let end = binding.and_then(|it| it.end.take_if(|it| matches!(it, End::List(_))));
             if let Some(End::List(probe)) = end {
-                lists.insert(
-                    id,
-                    self.derived.probes.get(probe).shown().cloned().collect(),
-                );
+                let shown = self.derived.probes.get(probe).shown();
+                lists.insert(id, shown.cloned().collect());
                 self.derived.probes.leave(id, probe);
             }
         }
         lists
     }
 
-    /// Every probe has been settled. There is a replay if any of the feeds has a plain one.
-    pub(super) fn move_feeds<'a>(
+    /// Every probe has been settled. Returns the feeds that must now come to other plain queries.
+    pub(super) fn move_feeds(
         &mut self,
-        stale: &BTreeSet<FeedId>,
-        lists: LeftLists,
-        mut replay: Option<Replay<'_>>,
-        batch: &Batch<'a>,
-    ) {
-        let resolver = Resolver::new(batch.tables, None);
-        let (mut changeovers, mut changed) = (Changeovers::default(), Changed::new());
-        for &id in stale {
+        stale: &Stale,
+        lists: &LeftLists,
+        batch: &Batch<'_>,
+    ) -> Vec<Mover> {
+        let (resolver, mut movers) = (Resolver::new(batch.tables, None), Vec::new());
+        let runs = Vec::from_iter(stale.inputs.chunk_by(|left, right| left.0 == right.0));
+        for (place, run) in runs.iter().enumerate() {
+            if let Some(later) = runs.get(place + PREFETCH_DISTANCE) {
+                self.derived.bound.prefetch(later[0].0);
+            }
             self.silence();
+            let id = run[0].0;
             if !self.open.is_wanted(id) {
                 continue;
             }
-            let (query, mut walk) = (self.query(id), Walk::new(id, &resolver));
-            if let Some(old) = self.derived.bound[&id].plain() {
-                let replay = replay.as_mut().expect("it has a plain feed");
-                self.move_plain(&query, old, walk, replay, &mut changeovers);
-                continue;
+            let Binding { template, inputs, .. } = &self.derived.bound[&id];
+            let (Template { plan, number }, mut walk) = (template.clone(), Walk::new(id, &resolver));
+            let mut changed = Changed::from_iter(inputs.iter().map(|&it| run.binary_search(&(id, it)).is_ok()));
+            let mut stages = plan.stages.iter().flatten();
+            if plan.has_own_end() || stages.any(|it| has_any(&changed, &it.0.inputs)) {
+                self.work_for(&[id], |feeds, budget| {
+                    feeds.refresh(&plan, &mut changed, &mut walk, budget)?;
+                    if let Some(shown) = lists.get(&id) {
+                        feeds.bind_end(&plan, &mut walk, budget)?;
+                        feeds.send_list_difference(id, shown, batch);
+                    } else if plan.has_own_end() && has_any(&changed, &plan.output.inputs) {
+                        feeds.bind_end(&plan, &mut walk, budget)?;
+                    }
+                    Ok(())
+                });
+                self.charge_for_binding(id, walk.charge());
             }
-            self.work_for(&[id], |feeds, budget| {
-                let answers = feeds.answer_all(&query, &mut walk, budget)?;
-                feeds.bind_end(&query, &answers, &mut walk, budget)?;
-                if let Some(shown) = lists.get(&id) {
-                    feeds.send_list_difference(id, shown, &mut changed, batch);
-                }
-                Ok(())
-            });
-            self.charge_for_binding(id, binding_charge(&query, &walk));
+
+            let binding = &self.derived.bound[&id];
+            let has_moved = self.open.is_wanted(id) && plan.sides().any(|it| has_any(&changed, &it.inputs));
+            if let Some(plain) = binding.plain().filter(|_| has_moved) {
+                let answers = plan.sides().flat_map(|it| &it.inputs);
+                let answers = answers.map(|&it| binding.inputs[it]).collect();
+                self.open.prefetch_whole(plain);
+                movers.push(((plain, number, answers), id));
+            }
         }
-        if let Some(replay) = &mut replay {
-            self.change_over(changeovers, replay);
-        }
+        movers
     }
 
-    fn move_plain(
+    /// Brings the probes of a feed's stages up to date, and notes those that then have other values.
+    fn refresh(
         &mut self,
-        query: &LiveQuery,
-        old: FeedId,
-        mut walk: Walk<'_, '_>,
-        replay: &mut Replay<'_>,
-        changeovers: &mut Changeovers,
-    ) {
-        let (id, tables) = (walk.feed, walk.resolver.tables());
-        let (idle, mut led) = (self.open.work_budget.idle_work(id), None);
-        let new = self.work_for(&[id], |feeds, budget| {
-            let answers = feeds.answer_all(query, &mut walk, budget)?;
-            if let Some(new) = feeds.follow_kin(id, old, &answers, &mut changeovers.leaders) {
-                return Ok(Some(new));
-            }
-            let plain = feeds.plain_of(query, &answers, tables, budget)?;
-            led = Some(answers);
-            if !feeds.can_shift(old, &plain) {
-                return feeds.hold_plain(plain, &mut walk).map(Some);
-            }
-            probe::reached("query: a plain query is moved where it stands");
-            let before = feeds.query(old);
-            walk.anchors += feeds.shift(old, plain.clone(), id).ok_or_else(no_memory)?;
-            feeds.derived.replayed.insert(id);
-            if !query.is_on_events() {
-                replay.send_rows([&before, &plain], &[id], &mut feeds.outbox, budget)?;
-            }
-            Ok(None)
-        });
-        if led.is_some() {
-            self.charge_for_binding(id, binding_charge(query, &walk));
-        }
-
-        if let Some(Some(new)) = new {
-            // Its hold on the old one passes to the batch.
-            changeovers.held.push((old, id));
-            self.open.get_mut(old).followers.remove(&id);
-            self.follow_plain(id, new);
-            if new != old && !query.is_on_events() {
-                changeovers.feeds.entry([old, new]).or_default().push(id);
-            }
-            if let Some(answers) = led {
-                let work = self.open.work_budget.idle_work(id).saturating_sub(idle);
-                changeovers.leaders.lead(id, old, answers, work);
-            }
-        }
-        if query.is_on_events() {
-            self.derived.replayed.insert(id);
-            self.work_for(&[id], |feeds, budget| {
-                replay.send_events(query, id, &mut feeds.outbox, budget)
-            });
-        }
-    }
-
-    fn change_over(&mut self, changeovers: Changeovers, replay: &mut Replay<'_>) {
-        self.share_out(changeovers.leaders);
-        for (ends, mut ids) in changeovers.feeds {
-            probe::reached("query: a feed comes to another plain query");
-            let [old, new] = ends.map(|id| self.query(id));
-            self.silence();
-            ids.retain(|&id| self.open.is_wanted(id));
-            self.derived.replayed.extend(&ids);
-            self.work_for(&ids, |feeds, budget| {
-                replay.send_rows([&old, &new], &ids, &mut feeds.outbox, budget)
-            });
-        }
-        for (old, id) in changeovers.held {
-            // A feed cannot shed what it has cost by moving on.
-            if self.open.get(old).holders == 1 {
-                self.open.work_budget.pass_charge(old, id);
-            }
-            self.close(old);
-        }
-    }
-
-    /// Brings the probes of all of a query's subqueries up to date.
-    fn answer_all(
-        &mut self,
-        query: &LiveQuery,
+        plan: &Plan,
+        changed: &mut Changed,
         walk: &mut Walk<'_, '_>,
         budget: &mut Budget,
-    ) -> Result<Answers, Error> {
-        let mut answers = Answers::new();
-        for side in query.sides() {
-            answers.extend(self.answer(side, walk, budget)?);
+    ) -> Result<(), Error> {
+        for (place, stage) in plan.stages.iter().enumerate() {
+            if let Some((stage, gives)) = stage
+                && has_any(changed, &stage.inputs)
+            {
+                let (rows, gives) = (self.fill_in(stage, walk, budget)?, *gives);
+                changed[place] |= self.set_input(place, Key { rows, gives }, walk, budget)?;
+            }
         }
-        Ok(answers)
+        Ok(())
     }
 
-    fn answer(
-        &mut self,
-        selection: &Selection,
-        walk: &mut Walk<'_, '_>,
-        budget: &mut Budget,
-    ) -> Result<Answers, Error> {
-        let mut answers = Answers::new();
-        for subquery in selection.filter.subqueries() {
-            let inner = self.answer(&subquery.rows, walk, budget)?;
-            let old = self
-                .derived
-                .binding(walk.feed)
-                .inputs
-                .get(walk.done)
-                .copied();
-            answers.push(match old.filter(|_| inner.is_empty()) {
-                Some(old) => old,
-                None => {
-                    let read = (&self.derived.probes, walk.resolver.tables());
-                    let rows = filled_in(&subquery.rows, &mut inner.into_iter(), read, budget)?;
-                    let gives = Gives::Values(subquery.column);
-                    self.set_input(old, Key { rows, gives }, walk, budget)?
-                }
-            });
-            walk.done += 1;
-        }
-        Ok(answers)
-    }
-
-    /// Has the walk's next input, which is `old` if it has one, be the probe with this key.
+    /// Has one of the feed's inputs be the probe with this key. Says whether it may have other values.
     fn set_input(
         &mut self,
-        old: Option<ProbeId>,
+        place: usize,
         key: Key,
         walk: &mut Walk<'_, '_>,
         budget: &mut Budget,
-    ) -> Result<ProbeId, Error> {
-        let Some(old) = old else {
-            let new = self.join_probe(key, walk, budget)?;
-            self.derived.binding(walk.feed).inputs.push(new);
-            return Ok(new);
-        };
-        let (probe, inputs) = (
-            self.derived.probes.get(old),
-            &self.derived.bound[&walk.feed].inputs,
-        );
+    ) -> Result<bool, Error> {
+        let derived = &mut self.derived;
+        let inputs = &derived.bound[&walk.feed].inputs;
+        let (old, probe) = (inputs[place], derived.probes.get(inputs[place]));
         if probe.key == key {
-            return Ok(old);
+            return Ok(false);
         }
         let is_last_use = inputs.iter().filter(|&&it| it == old).count() == 1;
         let is_own = is_last_use && probe.feeds.len() == 1 && key.rows.top.is_none();
         if let Gives::Values(column) = key.gives
             && is_own
-            && self.derived.probes.find(&key).is_none()
+            && derived.probes.find(&key).is_none()
         {
-            let tables = walk.resolver.tables();
-            let leaving = probe.key.rows.read_except(&key.rows, tables, budget)?;
-            let entering = key.rows.read_except(&probe.key.rows, tables, budget)?;
+            probe.prefetch_contents();
+            let (tables, [had, has]) = (walk.resolver.tables(), [&probe.key.rows, &key.rows]);
+            let leaving = derived.routes.read_except([had, has], tables, budget)?;
+            let entering = derived.routes.read_except([has, had], tables, budget)?;
             Resolver::pay_for_keeping(entering.iter().map(|it| it.datum(column)), budget)?;
             let leaving = leaving.into_iter().map(|it| [Some(it), None]);
             let rows = leaving.chain(entering.into_iter().map(|it| [None, Some(it)]));
 
-            let values = self.derived.probes.get_mut(old).kept.values.as_mut();
-            values.expect("it gives values").apply(signed(rows, column));
-            self.derived
-                .probes
-                .shift(old, Some(key), None, tables.schema());
-            walk.anchors += self.derived.probes.get(old).anchor_count();
+            let has_changed = derived.probes.get_mut(old).values_mut().apply(signed(rows, column));
+            walk.anchors += derived.probes.shift(old, Some(key), None, tables.schema());
             self.renew_lease(old);
-            return Ok(old);
+            return Ok(has_changed);
         }
         let new = self.join_probe(key, walk, budget)?;
-        self.derived.binding(walk.feed).inputs[walk.done] = new;
+        self.derived.binding(walk.feed).inputs[place] = new;
         if is_last_use {
             self.derived.probes.leave(walk.feed, old);
         }
-        Ok(new)
+        Ok(true)
     }
 
     /// Makes the walk's feed one of a probe's. The caller must enter that in its binding.
@@ -351,31 +238,23 @@ impl Feeds {
     /// For a query that has a limit or totals. A feed with a limit has left its old list.
     fn bind_end(
         &mut self,
-        query: &LiveQuery,
-        answers: &Answers,
+        plan: &Plan,
         walk: &mut Walk<'_, '_>,
         budget: &mut Budget,
     ) -> Result<(), Error> {
         let (id, tables) = (walk.feed, walk.resolver.tables());
-        let read = (&self.derived.probes, tables);
-        let rows = filled_in(
-            query.side(OUTPUT),
-            &mut answers.iter().copied(),
-            read,
-            budget,
-        )?;
-        let Some(form) = query.totals() else {
+        let rows = self.fill_in(&plan.output, walk, budget)?;
+        let Some(form) = &plan.totals else {
             let gives = Gives::Rows;
             let probe = self.join_probe(Key { rows, gives }, walk, budget)?;
             self.derived.binding(id).end = Some(End::List(probe));
             return Ok(());
         };
 
-        if let Some(End::Totals(probe, old)) =
-            self.derived.bound.get(&id).and_then(|it| it.end.as_ref())
-        {
+        if let Some(End::Totals(probe, old)) = &self.derived.bound[&id].end {
             check(self.derived.adds_up(id, *probe, old), "binding");
-            let growth = form.add_up_difference([old, &rows], tables, budget)?;
+            let routes = &mut self.derived.routes;
+            let growth = form.add_up_difference([old, &rows], routes, tables, budget)?;
             self.change_totals(id, |_, tallies| *tallies = tallies.plus(&growth));
         }
         let place = Ladder::place_of(&rows).filter(|_| form.is_count());
@@ -393,32 +272,19 @@ impl Feeds {
             }
         }
         if let Some(rung) = rung {
-            self.derived
-                .probes
-                .get_mut(new)
-                .kept
-                .ladder
-                .insert(id, rung);
+            let kept = &mut self.derived.probes.get_mut(new).kept;
+            kept.ladder.insert(id, rung);
         }
         Ok(())
     }
 
     /// Takes a feed from the rows that it showed before the batch to those of its new list.
-    fn send_list_difference<'a>(
-        &mut self,
-        id: FeedId,
-        shown: &[Place],
-        changed: &mut Changed<'a>,
-        batch: &Batch<'a>,
-    ) {
+    fn send_list_difference(&mut self, id: FeedId, shown: &[Place], batch: &Batch<'_>) {
         let Some(End::List(probe)) = self.derived.bound[&id].end else {
             unreachable!("it has a limit");
         };
         let probe = self.derived.probes.get(probe);
         let table = probe.key.rows.table;
-        let steps = || batch.net.of(table).iter().map(|it| (it.key, it)).collect();
-        let changed = changed.entry(table).or_insert_with(steps);
-
         let had = BTreeSet::from_iter(shown.iter().map(|it| &it.key[..]));
         let has = BTreeSet::from_iter(probe.shown().map(|it| &it.key[..]));
         for key in had.difference(&has) {
@@ -428,39 +294,25 @@ impl Feeds {
             if !had.contains(&place.key[..]) {
                 let row = batch.row_at(&probe.key, place).bytes;
                 self.outbox.send(Operation::Put(row), [id].iter());
-            } else if let Some(step) = changed.get(&place.key[..]) {
+            } else if let Some(step) = batch.step_of(table, &place.key) {
                 let table = batch.tables.schema().table(table);
                 self.outbox.send_step(table, step, &[id], &[id]);
             }
         }
     }
 
-    fn plain_of(
+    fn fill_in(
         &self,
-        query: &LiveQuery,
-        answers: &Answers,
-        tables: &Tables,
+        stage: &Stage,
+        walk: &mut Walk<'_, '_>,
         budget: &mut Budget,
-    ) -> Result<LiveQuery, Error> {
-        let (mut answers, read) = (answers.iter().copied(), (&self.derived.probes, tables));
-        query.with_sides(|side| filled_in(side, &mut answers, read, budget))
+    ) -> Result<Selection, Error> {
+        walk.size += stage.size;
+        let read = (&self.derived.probes, walk.resolver.tables());
+        stage.filled_in(&self.derived.bound[&walk.feed].inputs, read, budget)
     }
 
-    fn hold_plain(&mut self, plain: LiveQuery, walk: &mut Walk<'_, '_>) -> Result<FeedId, Error> {
-        let plain = self.hold(plain, walk.feed).ok_or_else(no_memory)?;
-        let feed = self.open.get(plain);
-        let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);
-        walk.anchors += anchors.map_or(0, |it| it.list.len());
-        Ok(plain)
-    }
-
-    /// The feed has taken a hold on the plain one.
-    fn follow_plain(&mut self, id: FeedId, plain: FeedId) {
-        self.open.get_mut(plain).followers.insert(id);
-        self.derived.binding(id).end = Some(End::Plain(plain));
-    }
-
-    fn charge_for_binding(&mut self, id: FeedId, work: usize) {
+    pub(super) fn charge_for_binding(&mut self, id: FeedId, work: usize) {
         self.open.usage.add_matching(id, REBINDING_NS);
         self.open.charge(id, work);
     }
@@ -471,22 +323,21 @@ impl Feeds {
 }
 
 impl<'w, 'a> Walk<'w, 'a> {
-    fn new(feed: FeedId, resolver: &'w Resolver<'a>) -> Self {
+    pub(super) fn new(feed: FeedId, resolver: &'w Resolver<'a>) -> Self {
         Self {
             feed,
-            done: 0,
             resolver,
+            size: 0,
             anchors: 0,
         }
     }
+
+    /// In comparisons.
+    pub(super) fn charge(&self) -> usize {
+        REBINDING_CHARGE + self.size * REBINDING_CHARGE_PER_VALUE + self.anchors * ANCHOR_CHARGE
+    }
 }
 
-/// In comparisons.
-fn binding_charge(query: &LiveQuery, walk: &Walk<'_, '_>) -> usize {
-    let size: usize = query.sides().map(|side| side.filter.size()).sum();
-    REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + walk.anchors * ANCHOR_CHARGE
-}
-
-fn no_memory() -> Error {
-    ErrorCode::Throttled.because("a live query's watchers have no more memory")
+fn has_any(changed: &Changed, stages: &[usize]) -> bool {
+    stages.iter().any(|&it| changed[it])
 }

@@ -1,7 +1,5 @@
 //! Bringing the probes that a batch has stirred up to date, and telling their feeds.
 
-use std::collections::BTreeSet;
-
 use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
 use reprise_types::{Error, Table, probe};
@@ -11,10 +9,19 @@ use crate::Budget;
 use crate::limits::{PREFETCH_DISTANCE, SPARE_READ_FACTOR, TOTAL_CHARGE, VALUES_PER_ROW_CHARGE};
 use crate::live::audit::check;
 use crate::live::probes::{Edit, Edits, Gives, Hit, Kept, Key, List, Place, ProbeId, Values};
-use crate::live::sorted::FeedSet;
+use crate::live::sorted::{FeedSet, sort_from};
 use crate::live::step::Step;
 use crate::live::{FeedId, Feeds};
 use crate::plan::{Datum, Edge, Resolver, RowRef, Selection, Top};
+
+/// The feeds whose subqueries a batch has concerned. Both lists are sorted.
+#[derive(Default)]
+pub(super) struct Stale {
+    /// Each with a probe of its own whose values have changed.
+    pub(super) inputs: Vec<(FeedId, ProbeId)>,
+    /// Those that must be given the batch's events one by one.
+    pub(super) listeners: Vec<FeedId>,
+}
 
 /// What a new probe keeps as of the resolver's moment, and where its anchors should end.
 pub(super) fn read(
@@ -107,30 +114,31 @@ pub(super) fn signed<'a>(
 }
 
 impl Feeds {
-    /// Settles those that subqueries have. Returns the feeds that must move, or be given events one by one.
+    /// Settles those that subqueries have.
     pub(super) fn settle_values(
         &mut self,
         stirred: &[ProbeId],
         has_events: bool,
         batch: &Batch<'_>,
-    ) -> BTreeSet<FeedId> {
-        let mut stale = BTreeSet::new();
-        for &id in stirred {
+    ) -> Stale {
+        let mut stale = Stale::default();
+        for (place, &id) in stirred.iter().enumerate() {
             self.silence();
-            let gives = self.derived.probes.try_get(id).map(|it| it.key.gives);
-            let Some(Gives::Values(column)) = gives else {
+            self.derived.probes.prefetch_ahead(&stirred[place..], true);
+            let probe = self.derived.probes.try_get(id).filter(|it| it.gives_values());
+            let Some(Gives::Values(column)) = probe.map(|it| it.key.gives) else {
                 continue;
             };
             let has_changed = self.settle_column(id, column, batch);
             let feeds = self.derived.probes.get(id).feeds.iter().copied();
-            let is_stale = |&it: &FeedId| has_changed || self.open.get(it).query.is_on_events();
-            stale.extend(
-                feeds
-                    .take_while(|_| has_changed || has_events)
-                    .filter(is_stale),
-            );
+            let changed = feeds.clone().take_while(|_| has_changed);
+            stale.inputs.extend(changed.map(|it| (it, id)));
+            let is_listener = |it: &FeedId| self.derived.bound[it].template.plan.is_on_events;
+            (stale.listeners).extend(feeds.take_while(|_| has_events).filter(is_listener));
         }
         self.silence();
+        stale.inputs.sort_unstable();
+        sort_from(&mut stale.listeners, 0);
         stale
     }
 
@@ -153,7 +161,7 @@ impl Feeds {
             Some(edits) => signed(edits.iter().map(rows_of), column),
             None => signed(batch.rows(key, &hits), column),
         };
-        let values = probe.kept.values.as_mut().expect("it gives values");
+        let values = probe.values_mut();
         let work = usize::from(!changes.is_empty()) * values.len() / VALUES_PER_ROW_CHARGE;
         let has_changed = values.apply(changes);
         self.open.charge(probe.payer(), work);
@@ -165,11 +173,9 @@ impl Feeds {
     pub(super) fn settle_ends(&mut self, stirred: &[ProbeId], batch: &Batch<'_>) {
         for (place, &id) in stirred.iter().enumerate() {
             self.silence();
-            let later = stirred.get(place + PREFETCH_DISTANCE);
-            let later = later.and_then(|&it| self.derived.probes.try_get(it)?.kept.list.as_ref());
-            later.into_iter().for_each(List::prefetch);
-            let gives = self.derived.probes.try_get(id).map(|it| it.key.gives);
-            let Some(gives) = gives.filter(|it| !matches!(it, Gives::Values(_))) else {
+            self.derived.probes.prefetch_ahead(&stirred[place..], false);
+            let probe = self.derived.probes.try_get(id);
+            let Some(gives) = probe.filter(|it| !it.gives_values()).map(|it| it.key.gives) else {
                 continue;
             };
             let hits = std::mem::take(&mut self.derived.probes.get_mut(id).hits);
@@ -177,7 +183,11 @@ impl Feeds {
                 Gives::Ranks { column, is_above } => {
                     let probe = self.derived.probes.get(id);
                     let changes = signed(batch.rows(&probe.key, &hits), column);
-                    for (feed, growth) in probe.kept.ladder.sweep(changes, is_above) {
+                    let growths = probe.kept.ladder.sweep(changes, is_above);
+                    for (place, &(feed, growth)) in growths.iter().enumerate() {
+                        if let Some(&(later, _)) = growths.get(place + 2 * PREFETCH_DISTANCE) {
+                            self.derived.prefetch_totals(later);
+                        }
                         self.change_totals(feed, |_, tallies| tallies.count(growth));
                     }
                 }

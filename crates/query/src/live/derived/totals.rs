@@ -7,11 +7,12 @@
 use std::sync::{Arc, OnceLock};
 
 use reprise_store::Tables;
-use reprise_types::protocol::delta;
+use reprise_types::protocol::delta::Operation;
 use reprise_types::{Bytes, Error, probe};
 
 use crate::Budget;
-use crate::limits::TOTALS_UPDATE_CHARGE;
+use super::{Binding, Derived};
+use crate::limits::{PREFETCH_DISTANCE, TOTALS_UPDATE_CHARGE};
 use crate::live::form::{Form, Tallies};
 use crate::live::{FeedId, Feeds, LiveQuery};
 
@@ -21,6 +22,8 @@ pub(super) struct RunningTotals {
     /// What that was before this batch, if the batch has come to it.
     announced: Option<Tallies>,
     base: Arc<OnceLock<Tallies>>,
+    /// A copy of that, once an update has needed it.
+    known_base: Option<Tallies>,
     /// At least this many of the feed's holds are for views that are being loaded, until there is a base.
     loading_holds: usize,
     /// Whether it has ever changed without an update, since all its watchers were waiting for their loads.
@@ -39,6 +42,7 @@ impl RunningTotals {
             change: form.zeros(),
             announced: None,
             base: Arc::default(),
+ known_base: None,
             loading_holds: 0,
             has_kept_quiet: false,
         }
@@ -50,6 +54,20 @@ impl RunningTotals {
 
     pub(super) fn learn(&self, totals: &Tallies) {
         self.base.get_or_init(|| totals.minus(&self.change));
+    }
+}
+
+impl Binding {
+    fn totals(&self) -> &Form {
+        self.template.plan.totals.as_ref().expect("it has totals")
+    }
+}
+
+impl Derived {
+    /// Starts to fetch what a change to a feed's totals reads.
+    pub(super) fn prefetch_totals(&self, id: FeedId) {
+        self.bound.prefetch(id);
+        self.totals.prefetch(id);
     }
 }
 
@@ -111,8 +129,8 @@ impl Feeds {
 
     /// Its watchers are told at the end of the batch.
     pub(super) fn change_totals(&mut self, id: FeedId, change: impl FnOnce(&Form, &mut Tallies)) {
-        let form = self.open.get(id).query.totals().expect("it has totals");
-        let running = (self.derived.totals.entry(id)).or_insert_with(|| RunningTotals::new(form));
+        let form = self.derived.bound[&id].totals();
+        let running = (self.derived.totals).get_or_insert_with(id, || RunningTotals::new(form));
         if running.announced.is_none() {
             running.announced = Some(running.change.clone());
             self.derived.unannounced.push(id);
@@ -122,54 +140,58 @@ impl Feeds {
 
     /// Sends the totals that this batch has changed, and gives up on a feed whose sum no longer fits.
     pub(super) fn announce_totals(&mut self, tables: &Tables) {
-        for id in std::mem::take(&mut self.derived.unannounced) {
-            if self.announce(id, tables).is_none() {
+        let (ids, mut rows) = (std::mem::take(&mut self.derived.unannounced), Default::default());
+        for (place, &id) in ids.iter().enumerate() {
+            if let Some(&later) = ids.get(place + 2 * PREFETCH_DISTANCE) {
+                self.derived.prefetch_totals(later);
+            }
+            if self.announce(id, tables, &mut rows).is_none() {
                 self.open.give_up_on(id);
             }
         }
     }
 
-    fn announce(&mut self, id: FeedId, tables: &Tables) -> Option<()> {
+    /// The rows are room to work in.
+    fn announce(&mut self, id: FeedId, tables: &Tables, [old, new]: &mut [Vec<u8>; 2]) -> Option<()> {
         let running = self.derived.totals.get_mut(&id)?;
         let announced = running.announced.take()?;
         if announced.has_numbers_of(&running.change) || !self.open.is_wanted(id) {
             return Some(());
         }
-        let feed = self.open.get(id);
-        let totals = match running.get() {
-            Some(totals) => totals,
-            None if running.loading_holds == feed.holders => {
-                running.has_kept_quiet = true;
-                return Some(());
-            }
-            None => {
-                let query = self.query(id);
-                let totals = self.work_for(&[id], |_, budget| query.add_up(tables, budget))?;
-                self.derived.totals[&id].learn(&totals);
-                totals
-            }
-        };
-        let form = self.open.get(id).query.totals()?;
-        let new = form.put(&totals).ok()?;
+        if running.known_base.is_none() && !self.find_base(id, tables)? {
+            return Some(());
+        }
+        let (running, form) = (&self.derived.totals[&id], self.derived.bound[&id].totals());
+        let base = running.known_base.as_ref()?;
+        form.pack(&base.plus(&running.change), new).ok()?;
         // Other totals may show as they did, though the rows behind them are more or fewer.
-        let base = self.derived.totals[&id].base.get();
-        let old = (base.filter(|_| !form.is_count())).map(|it| it.plus(&announced));
-        if old.is_none_or(|it| form.put(&it).as_ref() != Ok(&new)) {
-            let put = delta::operations(&new).next()?.ok()?;
-            self.outbox.send(put, [id].iter());
+        if form.is_count() || form.pack(&base.plus(&announced), old).is_err() || old != new {
+            self.outbox.send(Operation::Put(new), [id].iter());
             self.open.charge_updates(id, TOTALS_UPDATE_CHARGE);
         }
         Some(())
     }
 
+    /// Says whether it has, which it need not if all of the feed's watchers are waiting for their loads.
+    fn find_base(&mut self, id: FeedId, tables: &Tables) -> Option<bool> {
+        let running = self.derived.totals.get_mut(&id)?;
+        if running.base.get().is_none() {
+            if running.loading_holds == self.open.get(id).holders {
+                running.has_kept_quiet = true;
+                return Some(false);
+            }
+            let query = self.query(id);
+            let totals = self.work_for(&[id], |_, budget| query.add_up(tables, budget))?;
+            self.derived.totals[&id].learn(&totals);
+        }
+        let running = self.derived.totals.get_mut(&id)?;
+        running.known_base = running.base.get().cloned();
+        Some(true)
+    }
+
     fn running_totals(&mut self, id: FeedId) -> Option<&mut RunningTotals> {
         let form = self.open.get(id).query.totals()?;
-        Some(
-            self.derived
-                .totals
-                .entry(id)
-                .or_insert_with(|| RunningTotals::new(form)),
-        )
+        Some((self.derived.totals).get_or_insert_with(id, || RunningTotals::new(form)))
     }
 
     /// It is not known whose hold has been given back, so it is taken to be a loading one.

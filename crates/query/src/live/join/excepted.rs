@@ -52,7 +52,7 @@ fn excluded(far: &Selection) -> Vec<Excluded> {
     for part in far.exceptions() {
         if let Filter::In(column, values) = part.unmarked() {
             let others = values.complement();
-            all.extend(others.listed().map(|it| (column.place, it.clone())));
+            all.extend(others.listed().map(|it| (column.place, it.into_owned())));
         }
     }
     all

@@ -23,9 +23,9 @@ impl Ladder {
         let [Filter::In(column, values)] = others[..] else {
             return None;
         };
-        let (rung, is_above) = match values.spans() {
-            [[start, end]] if *end == Cut::LAST && *start >= Cut::FIRST => (start, true),
-            [[start, end]] if *start == Cut::FIRST => (end, false),
+        let (rung, is_above) = match values.only_range()? {
+            [start, end] if *end == Cut::LAST && *start >= Cut::FIRST => (start, true),
+            [start, end] if *start == Cut::FIRST => (end, false),
             _ => return None,
         };
         let key = Key {

@@ -240,10 +240,10 @@ impl List {
         edits
     }
 
-    /// Drops the spares that are too many.
+    /// Drops the spares that are too many, several at a time.
     pub(in crate::live) fn trim(&mut self) {
         let capacity = Self::capacity(self.limit);
-        if self.places.len() > capacity {
+        if self.places.len() > capacity + LEAST_SPARE_ROWS / 2 {
             self.remove(capacity..self.places.len());
             self.places.shrink_to(2 * capacity);
             self.bound_at_last();

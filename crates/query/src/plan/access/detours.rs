@@ -90,15 +90,13 @@ impl Access {
             let Filter::In(column, values) = rule.unmarked() else {
                 return None;
             };
-            match values.spans() {
+            match values.only_range()? {
                 [
-                    [
-                        start,
-                        Cut {
-                            datum: Datum::Number(last @ ..MAX_LEVELS),
-                            ..
-                        },
-                    ],
+                    start,
+                    Cut {
+                        datum: Datum::Number(last @ ..MAX_LEVELS),
+                        ..
+                    },
                 ] if *start == Cut::FIRST => {
                     Some((*column, ValueSet::list((0..=*last).map(Datum::Number))))
                 }

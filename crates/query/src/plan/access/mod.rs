@@ -117,6 +117,32 @@ impl Access {
         (merging.flatten().unwrap_or(plan)).whatever_is_guessed(source, side, filter)
     }
 
+    /// Reads a filter that has no alternatives by one index, unless that could lead to a hidden row.
+    pub(crate) fn along(source: &Source<'_>, filter: &Filter, index: IndexId) -> Option<Self> {
+        source.table.indexes.get(usize::from(index.0))?;
+        let (rule, region) = (filter.rule_of(0), Region::of_tests(filter.conjuncts(), 0)?);
+        let predicate = source.cover.predicate_for(&rule);
+        let is_partial = predicate.is_some_and(|it| it.keeps_all(&rule, &region));
+        let fit = Fit::new((source, &rule), index, (&region, is_partial), None, MAX_INDEX_RANGES);
+        fit.is_all_visible.then(|| Self {
+            table: source.id,
+            scans: vec![Scan::new(&fit, &region)],
+            exceptions: Vec::new(),
+            rest: None,
+            fallback: None,
+            padding: 0,
+            has_hidden_rows: false,
+            order: None,
+            merit: fit.merit,
+            rule,
+        })
+    }
+
+    /// The index that it reads, if that is all that it does, and it comes upon no hidden row.
+    pub(crate) fn only_index(&self) -> Option<IndexId> {
+        self.only_scan().map(|it| it.index)
+    }
+
     fn choose(
         source: &Source<'_>,
         side: usize,
@@ -395,8 +421,8 @@ pub(crate) fn lookup<'a, E: From<Error>>(
         );
     }
     let range = KeyRange::prefix(prefix);
-    let rows = tables.scan(table, index, &range, Direction::Forward);
-    pay_for(rows, definition, budget, visit)
+    let entries = tables.entries(table, index, &range, Direction::Forward);
+    pay_for(rows(entries, &Excepted::default()), definition, budget, visit)
 }
 
 /// The same, among the rows that pass the table's index predicate.
@@ -419,13 +445,10 @@ pub(crate) fn lookup_partial<'a, E: From<Error>>(
 }
 
 fn rows<'a>(
-    mut entries: Entries<'a, '_>,
+    entries: Entries<'a, '_>,
     excepted: &Excepted<'_>,
 ) -> impl Iterator<Item = &'a [u8]> {
-    std::iter::from_fn(move || {
-        let entry = entries.find(|it| !excepted.contains(it.primary_key))?;
-        Some(entries.row(entry))
-    })
+    entries.rows(|it| !excepted.contains(it.primary_key))
 }
 
 /// The seek pays for the first row, so looking for a hidden row costs the same whether or not it
