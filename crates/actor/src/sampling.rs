@@ -6,13 +6,15 @@ use reprise_types::{Bytes, Error, Position};
 
 use crate::{CatalogVersion, GatewayId};
 
-/// The queries of one gateway that are due, the most overdue first. It has one such round out for a world at a time.
+/// The queries of one gateway that are due, and of about one size. It has one round of each size out for a world at a time.
 #[allow(missing_docs)]
 pub struct SampleRound {
     pub gateway: GatewayId,
     /// No other round of that gateway has it.
     pub number: u64,
     pub catalog_version: CatalogVersion,
+    /// A run that needs more rows than this is [too large](SampleOutcome::TooLarge) for the round.
+    pub most_rows: usize,
     pub requests: Vec<SampleRequest>,
 }
 
@@ -50,7 +52,11 @@ pub enum SampleOutcome {
         difference: Option<Bytes>,
         /// Those for the others, if they were wanted.
         whole: Option<Bytes>,
+        /// What it cost.
+        rows: usize,
     },
+    /// It was stopped, and is still due.
+    TooLarge,
     /// The rows do not allow for it now.
     Failed(Error),
 }

@@ -2,6 +2,10 @@
 //!
 //! Equal queries share a *series* of samples. A watcher who has had the last one is sent the difference from that, and any
 //! other the whole of the next. So one who has just come, or reads too slowly for every sample, needs nothing kept for them.
+//!
+//! A costly series delays no cheap one, since those of each size have rounds of their own. Within a size, players take [turns].
+
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, DefaultHasher};
@@ -14,8 +18,12 @@ use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, WorldId};
 
+use self::turns::Turns;
 use super::Gateway;
-use crate::limits::{LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND};
+use crate::limits::{
+    LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES,
+    SAMPLE_TURN_ROWS,
+};
 
 /// A view has one for each such query, and drops it to be sent no more.
 pub(super) type Subscription = Arc<()>;
@@ -23,7 +31,7 @@ pub(super) type Subscription = Arc<()>;
 #[derive(Default)]
 pub(super) struct Sampling {
     worlds: BTreeMap<WorldId, WorldSamples>,
-    /// When each world that has no round out may begin its next.
+    /// When each world may begin its next rounds.
     next_rounds: BTreeSet<(Moment, WorldId)>,
     /// Numbers both series and rounds.
     issued: u64,
@@ -33,15 +41,23 @@ pub(super) struct Sampling {
 struct WorldSamples {
     ids: HashMap<LiveQuery, u64, BuildHasherDefault<DefaultHasher>>,
     series: BTreeMap<u64, Series>,
-    /// Those that are in no round.
+    /// Those that are in no queue, each with when it is next due.
     due: BTreeSet<(Moment, u64)>,
-    /// The number of the round that is out, and its series, each with when it was due.
-    round: Option<(u64, Vec<(Moment, u64)>)>,
+    /// One for each of the [`SAMPLE_SIZES`].
+    queues: [Queue; SAMPLE_SIZES.len()],
     /// Its entry in [`Sampling::next_rounds`].
     next_round: Option<Moment>,
     last_round: Moment,
     /// How many watchers may be added before those who have gone are looked for.
     until_sweep: usize,
+}
+
+/// The series of one size that are due.
+#[derive(Default)]
+struct Queue {
+    waiting: Turns,
+    /// The number of the round that is out, and its series, each with its turn.
+    round: Option<(u64, Vec<(u64, u64)>)>,
 }
 
 struct Series {
@@ -50,6 +66,9 @@ struct Series {
     last: Option<(Position, Digests)>,
     /// How often it has been due. Its watchers take turns to pay.
     turns: usize,
+    due_at: Moment,
+    /// What its last run cost, or the least that its next will.
+    rows: usize,
 }
 
 struct SampleWatcher {
@@ -89,6 +108,8 @@ impl Sampling {
             watchers: Vec::new(),
             last: None,
             turns: 0,
+            due_at: now,
+            rows: 0,
         });
         let subscription = Subscription::default();
         series.watchers.push(SampleWatcher {
@@ -110,6 +131,10 @@ impl Sampling {
         }
     }
 
+    fn of(&mut self, world: WorldId) -> &mut WorldSamples {
+        self.worlds.get_mut(&world).expect("it has series")
+    }
+
     fn schedule(&mut self, world: WorldId) {
         let Some(samples) = self.worlds.get_mut(&world) else {
             return;
@@ -117,8 +142,10 @@ impl Sampling {
         if samples.series.is_empty() {
             return self.forget(world);
         }
-        let first = samples.due.first().filter(|_| samples.round.is_none());
-        let at = first.map(|it| it.0.max(samples.last_round + LEAST_SAMPLE_ROUND_GAP));
+        let is_ready = |it: &Queue| it.round.is_none() && !it.waiting.is_empty();
+        let ready = samples.queues.iter().any(is_ready).then_some(Moment(0));
+        let first = ready.or(samples.due.first().map(|it| it.0));
+        let at = first.map(|it| it.max(samples.last_round + LEAST_SAMPLE_ROUND_GAP));
         if let Some(old) = std::mem::replace(&mut samples.next_round, at) {
             self.next_rounds.remove(&(old, world));
         }
@@ -140,6 +167,47 @@ impl WorldSamples {
         self.until_sweep += LEAST_UNSWEPT_SAMPLE_WATCHERS;
     }
 
+    /// Puts the series that have come due in the queues of their sizes.
+    fn queue_due(&mut self, now: Moment) {
+        while let Some(&(at, id)) = self.due.first().filter(|it| it.0 <= now) {
+            self.due.pop_first();
+            if self.watched(id).is_none() {
+                continue;
+            }
+            let series = self.series.get_mut(&id).expect("it is watched");
+            series.due_at = at;
+            let size = SAMPLE_SIZES.partition_point(|&most| most < series.rows);
+            let players = series.watchers.iter().map(|it| it.principal.identity());
+            (self.queues[size].waiting).push(id, players, SAMPLE_TURN_ROWS + series.rows);
+        }
+    }
+
+    /// The next series of one size, each with its turn, unless a round of that size is out.
+    fn take_round(&mut self, size: usize) -> (Vec<(u64, u64)>, Vec<SampleRequest>) {
+        let (mut taken, mut requests) = (Vec::new(), Vec::new());
+        while self.queues[size].round.is_none()
+            && taken.len() < MAX_SAMPLES_PER_ROUND
+            && let Some((turn, id)) = self.queues[size].waiting.pop()
+        {
+            let Some(series) = self.watched(id) else {
+                continue;
+            };
+            series.turns += 1;
+            let mut payers = Vec::from_iter(series.watchers.iter().map(|it| it.principal));
+            payers.dedup();
+            let first = series.turns % payers.len();
+            payers.rotate_left(first);
+            requests.push(SampleRequest {
+                query: series.query.clone(),
+                payers,
+                last: series.last.clone(),
+                wants_whole: series.watchers.iter().any(|it| !it.has_last),
+            });
+            taken.push((turn, id));
+        }
+        (taken, requests)
+    }
+
     /// Drops a series' watchers who have gone, and ends it if those were all.
     fn watched(&mut self, id: u64) -> Option<&mut Series> {
         let series = self.series.get_mut(&id)?;
@@ -159,48 +227,26 @@ impl Gateway {
         while let Some(&(at, world)) = self.sampling.next_rounds.first()
             && at <= self.now
         {
-            self.begin_sample_round(world);
+            let samples = self.sampling.of(world);
+            samples.last_round = self.now;
+            samples.queue_due(self.now);
+            (0..SAMPLE_SIZES.len()).for_each(|size| self.begin_sample_round(world, size));
             self.sampling.schedule(world);
         }
     }
 
-    fn begin_sample_round(&mut self, world: WorldId) {
-        let samples = self
-            .sampling
-            .worlds
-            .get_mut(&world)
-            .expect("it is scheduled");
-        let (mut taken, mut requests) = (Vec::new(), Vec::new());
-        samples.last_round = self.now;
-        while taken.len() < MAX_SAMPLES_PER_ROUND
-            && let Some(&(at, id)) = samples.due.first().filter(|it| it.0 <= self.now)
-        {
-            samples.due.pop_first();
-            let Some(series) = samples.watched(id) else {
-                continue;
-            };
-            series.turns += 1;
-            let mut payers = Vec::from_iter(series.watchers.iter().map(|it| it.principal));
-            payers.dedup();
-            let turn = series.turns % payers.len();
-            payers.rotate_left(turn);
-            requests.push(SampleRequest {
-                query: series.query.clone(),
-                payers,
-                last: series.last.clone(),
-                wants_whole: series.watchers.iter().any(|it| !it.has_last),
-            });
-            taken.push((at, id));
-        }
+    fn begin_sample_round(&mut self, world: WorldId, size: usize) {
+        let (taken, requests) = self.sampling.of(world).take_round(size);
         if requests.is_empty() {
             return;
         }
         self.sampling.issued += 1;
-        samples.round = Some((self.sampling.issued, taken));
+        self.sampling.of(world).queues[size].round = Some((self.sampling.issued, taken));
         let round = SampleRound {
             gateway: self.id,
             number: self.sampling.issued,
             catalog_version: self.routes.get(world).catalog_version,
+            most_rows: SAMPLE_SIZES[size],
             requests,
         };
         self.tell_view_actor(world, ToViews::Sample(round));
@@ -208,31 +254,37 @@ impl Gateway {
 
     pub(super) fn on_samples(&mut self, world: WorldId, found: Samples) {
         let is_out = |it: &mut (u64, _)| it.0 == found.number;
-        let samples = self.sampling.worlds.get_mut(&world);
-        let Some((_, taken)) = samples.and_then(|it| it.round.take_if(is_out)) else {
+        let samples = self.sampling.worlds.get_mut(&world).into_iter();
+        let mut queues = samples.flat_map(|it| it.queues.iter_mut().enumerate());
+        let Some((size, (_, taken))) =
+            queues.find_map(|(size, it)| Some((size, it.round.take_if(is_out)?)))
+        else {
             return;
         };
         let mut outcomes = found.outcomes.into_iter();
-        for (at, id) in taken {
-            let samples = self
-                .sampling
-                .worlds
-                .get_mut(&world)
-                .expect("it had a round out");
+        for (turn, id) in taken {
+            let samples = self.sampling.of(world);
+            let Some(outcome) = outcomes.next() else {
+                samples.queues[size].waiting.put_back(turn, id);
+                continue;
+            };
+            samples.queues[size].waiting.note_served(turn);
             let Some(mut series) = samples.series.remove(&id) else {
                 continue;
             };
             let gap = series.query.sample_gap().expect("it has a rate");
-            let next = outcomes.next().map_or(at, |outcome| {
-                self.hand_out_sample(&mut series, found.position, outcome);
-                // One that is late does not make up for it, and still leaves half a gap.
-                (at + gap).max(self.now + gap / 2)
-            });
-            let samples = self
-                .sampling
-                .worlds
-                .get_mut(&world)
-                .expect("it had a round out");
+            // One that is late does not make up for it, and still leaves half a gap.
+            let mut next = (series.due_at + gap).max(self.now + gap / 2);
+            match outcome {
+                SampleOutcome::TooLarge => {
+                    reached("node: a sample is too large for its round");
+                    (series.rows, next) = (SAMPLE_SIZES[size] + 1, series.due_at);
+                }
+                SampleOutcome::Taken { rows, .. } => series.rows = rows,
+                _ => {}
+            }
+            self.hand_out_sample(&mut series, found.position, outcome);
+            let samples = self.sampling.of(world);
             samples.series.insert(id, series);
             samples.due.insert((next, id));
         }
@@ -243,7 +295,7 @@ impl Gateway {
         let is_there = |it: &&mut SampleWatcher| it.subscription.strong_count() > 0;
         let watchers = series.watchers.iter_mut().filter(is_there);
         match outcome {
-            SampleOutcome::Skipped => {}
+            SampleOutcome::Skipped | SampleOutcome::TooLarge => {}
             SampleOutcome::Failed(error) => {
                 // Each then restores its view, and is told which query cannot be in it.
                 let error = no_longer_possible(&error);
@@ -255,6 +307,7 @@ impl Gateway {
                 digests,
                 difference,
                 whole,
+                ..
             } => {
                 for watcher in watchers.filter(|it| it.since <= position) {
                     let pieces = if watcher.has_last {

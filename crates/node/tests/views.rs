@@ -272,6 +272,7 @@ fn a_watcher_who_has_read_too_much_keeps_no_sample_from_the_others() {
         gateway: GatewayId(0),
         number: 1,
         catalog_version,
+        most_rows: usize::MAX,
         requests: vec![request(&[debtor]), request(&[debtor, other])],
     });
     rig.inbox.push_back(ViewEvent::Local(round));

@@ -7,6 +7,8 @@ use reprise_types::{Error, ErrorCode};
 
 use crate::limits::BYTES_PER_ROW_CHARGE;
 
+const TOO_MANY_BYTES: &str = "the query returns or sorts too much; ask for fewer rows";
+
 /// The most that one read may cost.
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -55,8 +57,12 @@ impl Budget {
     }
 
     pub(crate) fn spend_bytes(&mut self, bytes: usize) -> Result<(), Error> {
-        let problem = "the query returns or sorts too much; ask for fewer rows";
-        spend(&mut self.bytes, bytes, problem)
+        spend(&mut self.bytes, bytes, TOO_MANY_BYTES)
+    }
+
+    /// For memory that is given back at once.
+    pub(crate) fn require_bytes(&self, bytes: usize) -> Result<(), Error> {
+        spend(&mut { self.bytes }, bytes, TOO_MANY_BYTES)
     }
 }
 

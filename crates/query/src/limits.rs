@@ -5,6 +5,15 @@ use std::time::Duration;
 
 /// The columns, constants and operators in all of a report's formulas.
 pub const MAX_REPORT_TERMS: usize = 256;
+/// Evaluating this many of those costs as much as reading a row.
+pub(crate) const OPERATIONS_PER_ROW_CHARGE: usize = 16;
+/// A box is found for a radius that has up to this many, and whose numbers are small enough for floats to be off by far less than one.
+pub(crate) const MAX_RADIUS_PIECES: usize = 64;
+pub(crate) const MAX_RADIUS_NUMBER: f64 = (1_u64 << 44) as f64;
+/// That is done for this many in a query.
+pub(crate) const MAX_BOXED_RADII: usize = 2;
+/// Planning how to look one key up under a rule counts as this many rows, beside the rule's intricacy.
+pub(crate) const RULED_LOOKUP_CHARGE: usize = 8;
 /// Brackets and `NOT`s nest no deeper than this.
 pub const MAX_NESTING: usize = 32;
 /// Comparisons in a query. An `IN` list counts as one.
@@ -208,6 +217,8 @@ pub(crate) const MAX_WARMED_CHANGES: usize = 2048;
 
 /// A pass over feeds or probes starts to fetch the one that is this many ahead.
 pub(crate) const PREFETCH_DISTANCE: usize = 4;
+/// A list of first rows that keeps no more than this many is fetched whole.
+pub(crate) const MAX_PREFETCHED_PLACES: usize = 24;
 
 /// The memory of the least feed, with the rows that a mirror may keep for it.
 pub(crate) const FEED_BYTES: usize = 3 << 10;

@@ -119,7 +119,11 @@ impl<'a> Entries<'a, '_> {
                 batch.clear();
                 let keys = self.by_ref().filter(&mut is_wanted).map(|it| it.value);
                 batch.extend(keys.take(count));
-                self.tables.table(self.table).trees.first()?.get_each(&mut batch);
+                self.tables
+                    .table(self.table)
+                    .trees
+                    .first()?
+                    .get_each(&mut batch);
                 (has_ended, count, taken) = (batch.len() < count, SCAN_BATCH_ROWS, 0);
             }
             let row = *batch.get(taken)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Effect, ReadLimiter, SampleOutcome, SampleRequest, SampleRound, Samples, ToViews,
+    Effect, ReadLimiter, SampleOutcome, SampleRequest, SampleRound, Samples, ToViews, is_too_costly,
 };
 use reprise_query::{Catalog, ChangeLog, Digests};
 use reprise_store::Tables;
@@ -61,7 +61,8 @@ impl Sampler {
             let (began_at, mut rows) = (clock(), 0);
             let requests = round.requests.iter().zip(are_due);
             let outcomes = requests.map_while(|(request, is_due)| match is_due {
-                true => (rows < SAMPLE_ROUND_ROWS).then(|| self.take(request, &mut rows)),
+                true => (rows < SAMPLE_ROUND_ROWS)
+                    .then(|| self.take(request, round.most_rows, &mut rows)),
                 false => Some(SampleOutcome::Skipped),
             });
             let samples = Samples {
@@ -75,8 +76,8 @@ impl Sampler {
         })
     }
 
-    /// Adds what it has cost to `rows`.
-    fn take(&self, request: &SampleRequest, rows: &mut usize) -> SampleOutcome {
+    /// Adds what it has cost to `spent`.
+    fn take(&self, request: &SampleRequest, most_rows: usize, spent: &mut usize) -> SampleOutcome {
         let tuning = &self.place.process.config.tuning;
         let permit = |&it| Some((it, self.read_limiter.permit_quietly(it, tuning, self.now)?));
         let Some((payer, permit)) = request.payers.iter().find_map(permit) else {
@@ -84,14 +85,19 @@ impl Sampler {
         };
         reached("views: a query is sampled");
         let (viewer, read) = (payer.identity(), (&self.tables, self.secret));
-        let sample = permit.spend(permit.whole_budget(&self.tables), |left| {
+        let (mut budget, mut rows) = (permit.whole_budget(&self.tables), 0);
+        let is_capped = most_rows < budget.rows;
+        budget.rows = budget.rows.min(most_rows);
+        let sample = permit.spend(budget, |left| {
             let before = left.clone();
             let sample = self.catalog.sample(&request.query, viewer, read, left);
-            *rows += before.rows - left.rows + (before.bytes - left.bytes) / SAMPLE_BYTES_PER_ROW;
+            rows = before.rows - left.rows + (before.bytes - left.bytes) / SAMPLE_BYTES_PER_ROW;
             sample
         });
+        *spent += rows;
         let sample = match sample {
             Ok(sample) => sample,
+            Err(error) if is_capped && is_too_costly(&error) => return SampleOutcome::TooLarge,
             Err(error) => return SampleOutcome::Failed(error),
         };
         let last = request.last.as_ref().filter(|it| it.1 != sample.digests);
@@ -99,6 +105,7 @@ impl Sampler {
             difference: last.map(|it| sample.pieces_after(&it.1)),
             whole: (request.wants_whole).then(|| sample.pieces_after(&Digests::default())),
             digests: sample.digests,
+            rows,
         }
     }
 }

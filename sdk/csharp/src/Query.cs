@@ -91,6 +91,17 @@ namespace Reprise
         /// <summary>Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it.</summary>
         public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = Math.Min(rows, it.Limit ?? rows));
 
+        /// <summary>
+        /// The same query at a rate: it is run again after each gap, from 50 ms to an hour, if its tables have changed.
+        /// Its rows then keep their order, and are read by this text.
+        /// </summary>
+        public string Every(TimeSpan gap)
+        {
+            // Such a query would give a row once for each of its partners.
+            var columns = clauses.Join == null ? "a.*" : "DISTINCT a.*";
+            return $"{Select(columns)} EVERY {gap.Ticks / TimeSpan.TicksPerMillisecond} MS";
+        }
+
         public override string ToString() => Select("a.*");
 
         /// <summary>SQL applies its limit last, so a later step would find rows that the limit had left out.</summary>

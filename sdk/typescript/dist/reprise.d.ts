@@ -253,6 +253,13 @@ interface Parts {
 	order: string[];
 	limit?: number;
 }
+/** A query at a rate, to subscribe to. Its rows keep their order, and are read by `world.result`. */
+export interface Sampled<Row> {
+	readonly table: string;
+	/** It is never set, and only carries the type of the rows. */
+	readonly row?: Row;
+	toString(): string;
+}
 /** Whole rows of one table. A query never changes: each method returns another. */
 export declare class Query<Row> {
 	#private;
@@ -271,6 +278,8 @@ export declare class Query<Row> {
 	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
 	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
 	limit(rows: number): Query<Row>;
+	/** Has it run again after each gap, from 50 ms to an hour, if its tables have changed. */
+	every(milliseconds: number): Sampled<Row>;
 	/** The SQL. */
 	toString(): string;
 }
@@ -414,7 +423,7 @@ export declare class Client {
 	 * totals. They are there while the query is in the view. What this returns is kept, with its
 	 * callbacks, for as long as the client.
 	 */
-	result<Row = Fields>(sql: string): LiveResult<Row>;
+	result<Row = Fields>(sql: string | Sampled<Row>): LiveResult<Row>;
 	/** A stream of events by name, for a program without bindings. */
 	eventsOf(name: string): Events;
 	/** A reducer by name. Bindings also say what they expect it to take and return. */

@@ -3,7 +3,7 @@
 import { Cache } from "./cache.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
-import { Query } from "./query.js";
+import { Query, type Sampled } from "./query.js";
 import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
 import type { Update } from "./session/view.js";
@@ -170,7 +170,7 @@ export class Client {
    * totals. They are there while the query is in the view. What this returns is kept, with its
    * callbacks, for as long as the client.
    */
-  result<Row = Fields>(sql: string): LiveResult<Row> {
+  result<Row = Fields>(sql: string | Sampled<Row>): LiveResult<Row> {
     return new Table<Row>(this.#cache.result(String(sql)));
   }
 

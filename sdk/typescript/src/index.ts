@@ -4,7 +4,7 @@ export { type CallOptions, Client, type LiveQuery, type Reducer } from "./client
 export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
 export { createMatch, type Match, type MatchOptions } from "./matches.js";
-export type { Columns, Query } from "./query.js";
+export type { Columns, Query, Sampled } from "./query.js";
 export { readRefusal } from "./refusals.js";
 export type { Socket, SocketClass } from "./session/link.js";
 export type { Options } from "./session/session.js";

@@ -29,6 +29,14 @@ interface Parts {
   limit?: number;
 }
 
+/** A query at a rate, to subscribe to. Its rows keep their order, and are read by `world.result`. */
+export interface Sampled<Row> {
+  readonly table: string;
+  /** It is never set, and only carries the type of the rows. */
+  readonly row?: Row;
+  toString(): string;
+}
+
 /** Whole rows of one table. A query never changes: each method returns another. */
 export class Query<Row> {
   readonly table: string;
@@ -106,6 +114,16 @@ export class Query<Row> {
       throw badArguments(`a limit must be a whole number of rows, not ${mention(rows)}`);
     }
     return this.#with({ limit: Math.min(rows, this.#parts.limit ?? rows) });
+  }
+
+  /** Has it run again after each gap, from 50 ms to an hour, if its tables have changed. */
+  every(milliseconds: number): Sampled<Row> {
+    if (!Number.isSafeInteger(milliseconds) || milliseconds < 0) {
+      throw badArguments(`a gap must be a whole number of ms, not ${mention(milliseconds)}`);
+    }
+    // Such a query would give a row once for each of its partners.
+    const sql = `${this.#select(this.#parts.join ? "DISTINCT a.*" : "a.*")} EVERY ${milliseconds} MS`;
+    return { table: this.table, toString: () => sql };
   }
 
   /** The SQL. */

@@ -193,6 +193,8 @@ internal static class Player
             case "ticks": return world.Events.Tick;
             case "samples": return tables.Sample;
             case "top": return tables.Piece.OrderBy(it => it.Worth, descending: true).Limit((int)number);
+            case "labelled":
+                return tables.Piece.Join(tables.Label, piece => piece.Tag, label => label.Tag).Every(TimeSpan.FromMilliseconds(50));
             case "totals": return Totals;
             case "worths": return Worths;
             default: return "SELECT * FROM secret";

@@ -108,6 +108,7 @@ function query(word: string) {
     ticks: world.events.tick,
     samples: sample,
     top: piece.orderBy("worth", "desc").limit(number),
+    labelled: piece.join(label, (piece, label) => [piece.tag, label.tag]).every(50),
     totals: TOTALS,
     worths: WORTHS,
     secret: "SELECT * FROM secret",

@@ -1,7 +1,7 @@
 //! Gives formulas and conditions their types, and turns them into operations on whole values.
 //!
-//! Reports and writes both use this. Players have none of it: an error such as a division by zero could tell
-//! them about a row.
+//! Reports and writes both use this. An error such as a division by zero tells of a row, so a report works
+//! nothing out for a row until its rule has shown it.
 
 mod conditions;
 mod constants;

@@ -13,7 +13,9 @@ use smallvec::{SmallVec, smallvec};
 
 use super::ways::Way;
 use crate::limits::{ANCHOR_BYTES, GATE_BYTES, KEPT_KEYS_PER_ANCHOR_CHARGE, MAX_COMBINED_ANCHORS};
-use crate::plan::{ColumnSet, Cut, Datum, Filter, Numbers, Region, RowRef, Selection, ValueSet, narrowness};
+use crate::plan::{
+    ColumnSet, Cut, Datum, Filter, Numbers, Region, RowRef, Selection, ValueSet, narrowness,
+};
 
 /// The key of a null. Only an identity can have the same.
 const NULL_KEY: u128 = u128::MAX;
@@ -100,15 +102,24 @@ impl Group {
     }
 
     fn of(shape: Shape, region: &Region, table: &Table) -> Self {
-        let values = |place| region.values(place).expect("the shape came from the region");
-        let keys = shape.exact.places().fold(None, |so_far: Option<Numbers>, place| {
-            let after = |key| values(place).listed().map(move |it| key_after(key, &it));
-            Some(match (so_far, values(place).numbers()) {
-                (None, Some(numbers)) => numbers.clone(),
-                (None, None) => Numbers::of(after(None).collect()),
-                (Some(keys), _) => Numbers::of(keys.iter().copied().map(Some).flat_map(after).collect()),
-            })
-        });
+        let values = |place| {
+            region
+                .values(place)
+                .expect("the shape came from the region")
+        };
+        let keys = shape
+            .exact
+            .places()
+            .fold(None, |so_far: Option<Numbers>, place| {
+                let after = |key| values(place).listed().map(move |it| key_after(key, &it));
+                Some(match (so_far, values(place).numbers()) {
+                    (None, Some(numbers)) => numbers.clone(),
+                    (None, None) => Numbers::of(after(None).collect()),
+                    (Some(keys), _) => {
+                        Numbers::of(keys.iter().copied().map(Some).flat_map(after).collect())
+                    }
+                })
+            });
         let ranks = |column: Option<u16>| -> SmallVec<[[u64; 2]; 1]> {
             let Some(place) = column else {
                 return smallvec![[0, 0]];
@@ -117,7 +128,8 @@ impl Group {
             let spans = values(place).spans();
             spans.iter().filter_map(|it| ranks_within(it, ty)).collect()
         };
-        let (ranges, crosses, mut extents) = (ranks(shape.ranged), ranks(shape.crossed), SmallVec::new());
+        let (ranges, crosses, mut extents) =
+            (ranks(shape.ranged), ranks(shape.crossed), SmallVec::new());
         for range in ranges {
             let extent = |cross: &[u64; 2]| [0, 1].map(|end| [range[end], cross[end]]);
             extents.extend(crosses.iter().map(extent));
@@ -162,7 +174,10 @@ impl Anchors {
             ways: Vec::new(),
             far: None,
         };
-        let ruled = rows.filter.rules().flat_map(|rule| rule.columns(side).places());
+        let ruled = rows
+            .filter
+            .rules()
+            .flat_map(|rule| rule.columns(side).places());
         let ruled = ruled.collect();
         for region in &regions {
             let max_combined = match detail {
@@ -189,7 +204,10 @@ impl Anchors {
 
     /// The work of putting them in the place of others, in anchors. Exact ones share the list that they are made from.
     pub(super) fn work_after(&self, old: Option<&Self>) -> usize {
-        match (&self.groups[..], old.map(|it| (&it.groups[..], &it.ways[..]))) {
+        match (
+            &self.groups[..],
+            old.map(|it| (&it.groups[..], &it.ways[..])),
+        ) {
             ([new], Some(([old], [])))
                 if self.are_exact && self.ways.is_empty() && new.is_alike(old) =>
             {
@@ -245,11 +263,17 @@ fn ranks_within([start, end]: &[Cut; 2], ty: &Type) -> Option<[u64; 2]> {
 }
 
 /// The sets of a region that a row is sure to be in, if its mark is in the region's anchors.
-fn told_exactly<'a>(shape: Shape, region: &'a Region, table: &Table) -> SmallVec<[(u16, &'a ValueSet); 4]> {
+fn told_exactly<'a>(
+    shape: Shape,
+    region: &'a Region,
+    table: &Table,
+) -> SmallVec<[(u16, &'a ValueSet); 4]> {
     let is_told = |&(place, values): &(u16, &ValueSet)| match shape.exact.contains(place) {
         true => {
             shape.exact.places().count() == 1
-                && values.numbers().is_some_and(|it| it.last() != Some(&NULL_KEY))
+                && values
+                    .numbers()
+                    .is_some_and(|it| it.last() != Some(&NULL_KEY))
         }
         false => {
             [shape.ranged, shape.crossed].contains(&Some(place))
@@ -262,7 +286,8 @@ fn told_exactly<'a>(shape: Shape, region: &'a Region, table: &Table) -> SmallVec
 
 /// Whether a cut lies where its rank says, among numbers that have their own.
 fn is_ranked(cut: &Cut) -> bool {
-    matches!(cut.datum, Datum::Number(it) if it <= u64::MAX.into()) || [Cut::FIRST, Cut::LAST].contains(cut)
+    matches!(cut.datum, Datum::Number(it) if it <= u64::MAX.into())
+        || [Cut::FIRST, Cut::LAST].contains(cut)
 }
 
 /// Takes a region's narrowest column, and then as many others as are worth their anchors. Of two that are
@@ -281,11 +306,7 @@ fn choose_shape(
     };
     let mut columns: SmallVec<[(u32, u16, &ValueSet); 4]> = region.columns().map(rate).collect();
     columns.sort_by_key(|&(narrowness, place, values)| {
-        (
-            Reverse(narrowness),
-            values.len(),
-            !ruled.contains(place),
-        )
+        (Reverse(narrowness), values.len(), !ruled.contains(place))
     });
 
     let (mut shape, mut total, mut anchors) = (Shape::default(), 0, 1);

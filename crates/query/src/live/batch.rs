@@ -105,11 +105,14 @@ impl Feeds {
         let mut lookups = Vec::with_capacity(net.len());
         for (id, steps) in net.by_table() {
             let (table, finder) = (tables.schema().table(id), &self.tables[&id].plain);
-            let [Some(first), Some(second)] = finder.twins.each_ref().map(|it| it.direct.first_exact()) else {
+            let [Some(first), Some(second)] =
+                finder.twins.each_ref().map(|it| it.direct.first_exact())
+            else {
                 continue;
             };
             let rows = steps.iter().filter_map(|it| it.after.or(it.before));
-            lookups.extend(rows.map(|row| ([first, second], first.key_of(RowRef::new(table, row)))));
+            lookups
+                .extend(rows.map(|row| ([first, second], first.key_of(RowRef::new(table, row)))));
         }
         for (twins, key) in lookups {
             for feed in twins.iter().filter_map(|it| it.first_under(key)) {
@@ -169,7 +172,8 @@ impl Feeds {
         earlier: &mut EarlierMatches,
     ) {
         earlier.0.entry(id).or_insert_with(|| {
-            let (table, mut had, mut matches) = (tables.schema().table(id), Vec::new(), Matches::default());
+            let (table, mut had, mut matches) =
+                (tables.schema().table(id), Vec::new(), Matches::default());
             for step in net.of(id) {
                 self.silence();
                 self.tables[&id].find(table, step.before, &mut self.open, &mut had);
@@ -181,7 +185,12 @@ impl Feeds {
     }
 
     /// Each row goes from the feeds that had it before any moved to those that have it now.
-    fn follow_moved(&mut self, (id, table): (TableId, &Table), steps: &[Step<'_>], (feeds, ends): &Matches) {
+    fn follow_moved(
+        &mut self,
+        (id, table): (TableId, &Table),
+        steps: &[Step<'_>],
+        (feeds, ends): &Matches,
+    ) {
         let (mut had, mut have, mut start) = (Vec::new(), Vec::new(), 0);
         for (step, &end) in steps.iter().zip(ends) {
             self.silence();

@@ -141,8 +141,8 @@ impl Derived {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
             bound: ByFeed::default(),
- templates: Templates::new(hasher.clone()),
- routes: Routes::default(),
+            templates: Templates::new(hasher.clone()),
+            routes: Routes::default(),
             unbound: BTreeSet::new(),
             probes: Probes::new(hasher),
             totals: ByFeed::default(),
@@ -279,7 +279,11 @@ impl Feeds {
         self.derived.shared_rows = self.ceiling.rows.min(limits.derived_rows);
         self.derived.rows_read = 0;
         let (by_key, past) = (RefCell::default(), OnceCell::new());
-        let batch = Batch { tables, net, by_key };
+        let batch = Batch {
+            tables,
+            net,
+            by_key,
+        };
         let past_of = |feeds: &Self| {
             let is_needed = |step: &&Step<'_>| feeds.is_read_by_derived(step.table);
             Past::of(steps.iter().filter(is_needed).copied())

@@ -250,7 +250,11 @@ impl Feeds {
             .replace(id, old.anchors.as_ref(), new.anchors.as_ref());
         let [had, has] = [&old, new].map(|it| it.query.side(OUTPUT).filter.columns(OUTPUT));
         watched.tested.replace(had, has);
-        Some(new.anchors.as_ref().map_or(0, |it| it.work_after(old.anchors.as_ref())))
+        Some(
+            new.anchors
+                .as_ref()
+                .map_or(0, |it| it.work_after(old.anchors.as_ref())),
+        )
     }
 
     fn hold_again(&mut self, query: &LiveQuery) -> Option<FeedId> {

@@ -218,7 +218,9 @@ impl Form {
             && let Some(count) = selection.count(access, tables, budget)
         {
             let (count, sum) = (count?, 0);
-            return Ok(Tallies::new(smallvec![Running { count, sum }; self.totals.len()]));
+            return Ok(Tallies::new(
+                smallvec![Running { count, sum }; self.totals.len()],
+            ));
         }
         let mut tallies = self.zeros();
         let rows = selection.read_up_to(usize::MAX, access, tables, budget)?;

@@ -165,7 +165,10 @@ impl Feed {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
         let is_exact = is_found_exactly(&self.query, self.anchors.as_ref());
-        check(seal == self.seal && is_exact == self.has_exact_anchors, "anchors");
+        check(
+            seal == self.seal && is_exact == self.has_exact_anchors,
+            "anchors",
+        );
         check(
             self.names_columns == self.query.named_columns().is_some(),
             "plan",
@@ -254,7 +257,10 @@ impl OpenFeeds {
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
         check(feed.followers.is_empty(), "followers");
-        check(std::mem::take(&mut self.wanted[id.place()]) != feed.is_given_up, "flags");
+        check(
+            std::mem::take(&mut self.wanted[id.place()]) != feed.is_given_up,
+            "flags",
+        );
         self.work_budget.forget(id);
         self.usage.forget(id);
         self.free.push(id);
@@ -291,32 +297,33 @@ impl OpenFeeds {
         if feed.is_given_up {
             return false;
         }
-        let is_passed = feed.has_exact_anchors || match feed.shortcuts[side] {
-            Shortcut::Always => true,
-            Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
-            Shortcut::Within { places, ranges } => {
-                let [x, y] = match point {
-                    Some((known, coordinates)) if *known == places => *coordinates,
-                    _ => {
-                        point
-                            .insert((places, places.map(|it| coordinate(row, it))))
-                            .1
-                    }
-                };
-                let within =
-                    |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
-                within(x, ranges[0]) && within(y, ranges[1])
-            }
-            Shortcut::None => {
-                let filter = &feed.query.side(side).filter;
-                let is_passed = filter.accepts(row);
-                if !is_passed && let Some(work) = work_if_hidden(filter, row) {
-                    self.charge(id, work);
-                    return false;
+        let is_passed = feed.has_exact_anchors
+            || match feed.shortcuts[side] {
+                Shortcut::Always => true,
+                Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
+                Shortcut::Within { places, ranges } => {
+                    let [x, y] = match point {
+                        Some((known, coordinates)) if *known == places => *coordinates,
+                        _ => {
+                            point
+                                .insert((places, places.map(|it| coordinate(row, it))))
+                                .1
+                        }
+                    };
+                    let within =
+                        |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
+                    within(x, ranges[0]) && within(y, ranges[1])
                 }
-                is_passed
-            }
-        };
+                Shortcut::None => {
+                    let filter = &feed.query.side(side).filter;
+                    let is_passed = filter.accepts(row);
+                    if !is_passed && let Some(work) = work_if_hidden(filter, row) {
+                        self.charge(id, work);
+                        return false;
+                    }
+                    is_passed
+                }
+            };
         let work = work_on(row, feed.comparisons, feed.patterns);
         match is_passed && side != PARTNER {
             true => self.charge_updates(id, 1 + work / COMPARISONS_PER_UPDATE),

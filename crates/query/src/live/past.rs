@@ -163,7 +163,12 @@ impl Past {
         } else {
             let (old, _) = replay.resolve(query, self.from, budget)?;
             let (new, _) = replay.resolve(query, Time::NOW, budget)?;
-            replay.send_rows([&old, &new], &[feed], (&mut Routes::default(), &mut outbox), budget)?;
+            replay.send_rows(
+                [&old, &new],
+                &[feed],
+                (&mut Routes::default(), &mut outbox),
+                budget,
+            )?;
         }
         let operations = outbox.deal(1).operations;
         budget.spend_bytes(operations.len())?;
@@ -367,7 +372,10 @@ impl Search<'_> {
 /// The searches that between them find a filter's rows. None finds a hidden row by the viewer's own
 /// conditions, since its cost would then say what is in that row.
 fn searches(anchors: Option<&Anchors>) -> Vec<By<'_>> {
-    let Some(Anchors { groups: list, ways, .. }) = anchors else {
+    let Some(Anchors {
+        groups: list, ways, ..
+    }) = anchors
+    else {
         return vec![(None, ANY_ROW)];
     };
     if ways.is_empty() {

@@ -27,7 +27,8 @@ use super::sorted::{FeedSet, sort_from, union};
 use super::step::Step;
 use super::watchers::Lease;
 use crate::limits::{
-    COMPARISONS_PER_UPDATE, FEED_BYTES, MAX_EAGERLY_NARROWED_SIZE, MISSES_PER_NARROWED_VALUE, PREFETCH_DISTANCE,
+    COMPARISONS_PER_UPDATE, FEED_BYTES, MAX_EAGERLY_NARROWED_SIZE, MISSES_PER_NARROWED_VALUE,
+    PREFETCH_DISTANCE,
 };
 use crate::plan::{ColumnCounts, ColumnSet, Edge, RowRef, Selection};
 
@@ -292,8 +293,13 @@ impl Probes {
 
     /// The same for settling those of some probes that come soon, if they give values, or else if they do not.
     pub(super) fn prefetch_ahead(&self, ids: &[ProbeId], are_values: bool) {
-        let at = |place| self.try_get(*ids.get(place)?).filter(|it| it.gives_values() == are_values);
-        at(2 * PREFETCH_DISTANCE).into_iter().for_each(reprise_store::prefetch);
+        let at = |place| {
+            self.try_get(*ids.get(place)?)
+                .filter(|it| it.gives_values() == are_values)
+        };
+        at(2 * PREFETCH_DISTANCE)
+            .into_iter()
+            .for_each(reprise_store::prefetch);
         if let Some(Probe { kept, .. }) = at(PREFETCH_DISTANCE) {
             kept.list.iter().for_each(List::prefetch);
             kept.values.iter().for_each(Values::prefetch);
@@ -449,6 +455,12 @@ impl Probes {
             sort_from(found, 0);
         }
         (self.found.iter().flatten()).for_each(|&id| self.prefetch(ProbeId(id)));
+        for probe in self.found.iter().flatten().map(|&id| self.get(ProbeId(id))) {
+            // In a loop that does nothing else, the filters wait for memory together.
+            if !probe.summary.has_exact_anchors && !probe.summary.has_rule {
+                probe.key.rows.filter.prefetch();
+            }
+        }
         // Probes mostly have the same order and the same columns as the one before.
         let (mut orders, mut touched) = (<[LastOrder; 2]>::default(), None);
         for (id, is_found) in union(&self.found[0], &self.found[1]) {
@@ -460,9 +472,10 @@ impl Probes {
             let columns = probe.summary.given;
             touched.take_if(|it: &mut (ColumnSet, bool)| it.0 != columns);
             let is_hit = had != has
-                || had && touched
-                    .get_or_insert_with(|| (columns, step.touches(table, columns)))
-                    .1;
+                || had
+                    && touched
+                        .get_or_insert_with(|| (columns, step.touches(table, columns)))
+                        .1;
             if let Some(step) = place.filter(|_| is_hit) {
                 probe.hits.push(Hit { step, had, has });
                 // Hits wait in memory, as updates do.

@@ -131,10 +131,7 @@ impl LiveQuery {
             (Selection::new(&scope.sources[OUTPUT], filter), None)
         } else {
             let (output, join) = plan_join(scope, filter)?;
-            // A join that its viewer's own subqueries keep moving is a chain, whose probes read only what differs.
-            let moves = |it: &Selection| it.filter.split_rules()[1].has_subqueries();
-            let sides = [&output, &join.0];
-            match !sides.into_iter().any(moves) && keeps_secrets(schema, sides, &join.1) {
+            match keeps_secrets(schema, [&output, &join.0], &join.1) {
                 true => (output, Some(join)),
                 false => (as_subquery(schema, [&output, &join.0], &join.1), None),
             }

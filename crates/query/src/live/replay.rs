@@ -17,7 +17,9 @@ use super::segment::Time;
 use super::step::NetSteps;
 use super::{FeedId, LiveQuery, Past};
 use crate::Budget;
-use crate::plan::{Column, Dependency, Filter, Resolver, Routes, RowRef, Selection, Undo, ValueSet};
+use crate::plan::{
+    Column, Dependency, Filter, Resolver, Routes, RowRef, Selection, Undo, ValueSet,
+};
 
 pub(super) struct Replay<'a> {
     past: &'a Past,
@@ -69,8 +71,9 @@ impl<'a> Replay<'a> {
         (routes, outbox): (&mut Routes, &mut Outbox),
         budget: &mut Budget,
     ) -> Result<(), Error> {
-        let old = self.without_join(old, self.past.from, budget)?;
-        let new = self.without_join(new, Time::NOW, budget)?;
+        let mut partners = None;
+        let new = self.without_join((new, Time::NOW), &mut partners, routes, budget)?;
+        let old = self.without_join((old, self.past.from), &mut partners, routes, budget)?;
         let (old, new) = (&old, &new);
         let leaving = routes.read_except([old, new], self.tables, budget)?;
         let entering = routes.read_except([new, old], self.tables, budget)?;
@@ -139,11 +142,12 @@ impl<'a> Replay<'a> {
     }
 
     /// A selection that had the same rows as a plain query at some time. A join is replaced by a
-    /// list of the values that its partners had.
+    /// list of the values that its partners had. If others have been `read`, only those that differ are.
     fn without_join(
         &mut self,
-        query: &LiveQuery,
-        time: Time,
+        (query, time): (&LiveQuery, Time),
+        read: &mut Option<(Selection, Vec<RowRef<'a>>)>,
+        routes: &mut Routes,
         budget: &mut Budget,
     ) -> Result<Selection, Error> {
         let output = query.side(OUTPUT);
@@ -156,19 +160,35 @@ impl<'a> Replay<'a> {
             let linked = Filter::among(Column { side: 0, place }, values);
             selection.with_filter(Filter::all(vec![selection.filter.on_first_side(), linked]))
         };
-        let mut values = |side: usize, selection: &Selection| {
-            let rows = resolver.rows(selection, budget)?;
-            Ok::<_, Error>(ValueSet::list(
-                rows.iter().map(|row| row.datum(link[side].column)),
-            ))
+        let values = |side: usize, rows: &[RowRef<'_>]| {
+            ValueSet::list(rows.iter().map(|row| row.datum(link[side].column)))
         };
 
         let partner = query.side(PARTNER);
-        let partners = match query.access(PARTNER).merit >= query.access(OUTPUT).merit {
-            true => partner.with_filter(partner.filter.on_first_side()),
-            false => among(PARTNER, values(OUTPUT, output)?),
+        if query.access(PARTNER).merit < query.access(OUTPUT).merit {
+            let partners = among(PARTNER, values(OUTPUT, &resolver.rows(output, budget)?));
+            return Ok(among(
+                OUTPUT,
+                values(PARTNER, &resolver.rows(&partners, budget)?),
+            ));
+        }
+        let (partners, tables) = (
+            partner.with_filter(partner.filter.on_first_side()),
+            resolver.tables(),
+        );
+        let rows = match read.take() {
+            Some((others, known)) => {
+                let mut rows = routes.read_except([&partners, &others], tables, budget)?;
+                for row in known {
+                    rows.extend(partners.filter.admits(row, budget)?.then_some(row));
+                }
+                rows
+            }
+            None => partners.read(tables, budget)?,
         };
-        Ok(among(OUTPUT, values(PARTNER, &partners)?))
+        let rows = &read.insert((partners.clone(), rows)).1;
+        let rows = resolver.undone(&partners, rows.clone(), budget)?;
+        Ok(among(OUTPUT, values(PARTNER, &rows)))
     }
 
     fn resolver(&mut self, time: Time) -> &mut Resolver<'a> {

@@ -263,7 +263,8 @@ impl Segment {
         for group in groups {
             let index = self.index(table, group.shape, among);
             let marks = &index.expect("it was just built").marks;
-            let anchors = (group.keys.iter()).flat_map(|&key| group.extents.iter().map(move |it| (key, it)));
+            let anchors =
+                (group.keys.iter()).flat_map(|&key| group.extents.iter().map(move |it| (key, it)));
             for (key, &[low, high]) in anchors {
                 let (start, last) = ((short_mark(key, low), first), short_mark(key, high));
                 let rest = &marks[marks.partition_point(|&entry| entry < start)..];

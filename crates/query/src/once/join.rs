@@ -303,9 +303,9 @@ fn key_part(column: Column, waiting: &[usize], untested: &[Filter]) -> Option<Ke
         return Some(KeyPart::Linked(other));
     }
     untested.iter().find_map(|filter| match filter.unmarked() {
-        Filter::In(ours, values) if *ours == column => {
-            values.only_value().map(|it| KeyPart::Constant(it.into_owned()))
-        }
+        Filter::In(ours, values) if *ours == column => values
+            .only_value()
+            .map(|it| KeyPart::Constant(it.into_owned())),
         _ => None,
     })
 }

@@ -51,7 +51,7 @@ impl Query {
                 "EVERY is for a live query; subscribe to this one, or leave that out",
             ));
         }
-        if !scope.viewer.is_owner() || select.is_ordinary(false) {
+        if select.is_ordinary(false) {
             return Self::ordinary(select, scope);
         }
         let (report, source) = Report::bind(select, scope.clone())?;

@@ -267,6 +267,15 @@ impl Filter {
         }
     }
 
+    /// Starts to bring the values that it tests for into the cache.
+    pub(crate) fn prefetch(&self) {
+        for conjunct in self.conjuncts() {
+            if let Self::In(_, values) = conjunct.unmarked() {
+                values.prefetch();
+            }
+        }
+    }
+
     pub(crate) fn has_subqueries(&self) -> bool {
         match self {
             Self::Subquery(_) => true,

@@ -78,7 +78,8 @@ impl<'a> Fit<'a> {
         }
 
         let places = index.columns.iter().chain(tie_break).copied();
-        let by_place = SmallVec::<[_; 4]>::from_iter(places.zip(sets.iter().map(|(_, values)| *values)));
+        let by_place =
+            SmallVec::<[_; 4]>::from_iter(places.zip(sets.iter().map(|(_, values)| *values)));
         let keeps_to_rule = rule.holds_within(&by_place);
 
         let is_ranged = sets.last().is_some_and(|(_, values)| !values.is_list());
@@ -116,11 +117,22 @@ impl<'a> Fit<'a> {
         let (mut prefixes, spans) = (vec![Vec::new()], last.spans());
         for (ty, values) in lists {
             let extend = |prefix| (values.listed()).map(move |it| extended(prefix, ty, &it));
-            prefixes = prefixes.iter().map(Vec::as_slice).flat_map(extend).collect();
+            prefixes = prefixes
+                .iter()
+                .map(Vec::as_slice)
+                .flat_map(extend)
+                .collect();
         }
-        let (mut ranges, mut key) = (Vec::with_capacity(prefixes.len() * spans.len()), Vec::with_capacity(64));
+        let (mut ranges, mut key) = (
+            Vec::with_capacity(prefixes.len() * spans.len()),
+            Vec::with_capacity(64),
+        );
         for prefix in &prefixes {
-            ranges.extend(spans.iter().map(|span| key_range(prefix, ty, span, &mut key)));
+            ranges.extend(
+                spans
+                    .iter()
+                    .map(|span| key_range(prefix, ty, span, &mut key)),
+            );
         }
         ranges
     }

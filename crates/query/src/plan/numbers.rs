@@ -45,7 +45,9 @@ impl Numbers {
 
     /// Starts to bring them into the cache.
     pub(crate) fn prefetch(&self) {
-        reprise_store::prefetch(&self[..]);
+        if let Self::Many(numbers) = self {
+            reprise_store::prefetch(&numbers[..]);
+        }
     }
 }
 

@@ -124,13 +124,13 @@ impl Top {
             .collect()
     }
 
-    /// Holds for the row at `edge`, and for those that come before it.
+    /// Holds for the row at `edge`, and for those that come before it. A short edge takes in all that tie with it.
     pub(crate) fn through(&self, edge: &Edge, fields: &[Field]) -> Filter {
         let (mut stretches, mut tied) = (Vec::new(), Vec::new());
-        for (place, key) in self.order.iter().enumerate() {
+        for (place, key) in self.order.iter().enumerate().take(edge.len()) {
             let [before, after] = Cut::around(edge[place].clone());
             let among = |span| Filter::among(key.column, ValueSet::of([span]));
-            let has_edge = place + 1 == self.order.len();
+            let has_edge = place + 1 == edge.len();
             let first = match fields[usize::from(key.column.place)].ty {
                 Type::Option(_) => Cut::before(Datum::Null),
                 _ => Cut::FIRST,

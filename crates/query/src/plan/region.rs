@@ -119,7 +119,10 @@ impl Region {
 }
 
 fn is_compound(conjunct: &Filter) -> bool {
-    matches!(conjunct.unmarked(), Filter::All(_) | Filter::Any(_) | Filter::Rule(_))
+    matches!(
+        conjunct.unmarked(),
+        Filter::All(_) | Filter::Any(_) | Filter::Rule(_)
+    )
 }
 
 fn spans(regions: &[Region]) -> usize {

@@ -131,7 +131,8 @@ impl<'a> Resolver<'a> {
         self.undone(selection, rows, budget)
     }
 
-    fn undone(
+    /// The same, given those that it has in the tables.
+    pub(crate) fn undone(
         &self,
         selection: &Selection,
         mut rows: Vec<RowRef<'a>>,
@@ -207,6 +208,9 @@ impl<'a> Resolver<'a> {
             let has_more = rows.len() > count;
             rows.truncate(count);
             let edge = has_more.then(|| top.edge_at(rows[count - 1]));
+            if self.undo.is_none() {
+                return Ok((edge, rows));
+            }
             let read = all.through(edge.as_ref(), self.tables.schema());
 
             let mut rows = self.undone(&read, rows, budget)?;

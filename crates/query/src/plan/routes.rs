@@ -41,7 +41,8 @@ impl Form {
     /// There is none if the planner would look at the values themselves.
     fn of(rows: &Selection, schema: &Schema) -> Option<Self> {
         let conjuncts = rows.filter.conjuncts();
-        let may_guess = !rows.cover.found.is_empty() && rows.filter.rules().count() < conjuncts.len();
+        let may_guess =
+            !rows.cover.found.is_empty() && rows.filter.rules().count() < conjuncts.len();
         if may_guess || conjuncts.len() > MAX_ROUTED_TESTS {
             return None;
         }
@@ -105,7 +106,8 @@ impl Routes {
             self.0.clear();
         }
         let planned = plan(rows, schema);
-        let is_as_good = |&index: &IndexId| along(index).is_some_and(|it| it.merit >= planned.merit);
+        let is_as_good =
+            |&index: &IndexId| along(index).is_some_and(|it| it.merit >= planned.merit);
         self.0.insert(form, planned.only_index().filter(is_as_good));
         planned
     }
@@ -129,4 +131,70 @@ fn thin_side(rows: &Selection) -> Option<&Filter> {
         return None;
     };
     (width(second)? < width(first)? / THIN_STRIP_FACTOR).then_some(second)
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Field, Identity, Index, Table, TableKind, Type, Visibility};
+
+    use super::*;
+    use crate::Catalog;
+    use crate::plan::Scope;
+    use crate::sql::{Arguments, parse_select};
+
+    /// Its indexes are on `id`, on `(x, y)`, on `y` and on `owner`.
+    fn catalog(visibility: Visibility) -> Catalog {
+        let mut columns = Vec::from(["id", "x", "y"].map(|it| Field::new(it, Type::U32)));
+        columns.push(Field::new("owner", Type::Identity));
+        let index = |columns: &[u16]| Index {
+            name: format!("{columns:?}"),
+            columns: columns.into(),
+            unique: columns == [0],
+        };
+        let table = Table {
+            name: "spot".to_owned(),
+            kind: TableKind::Rows,
+            visibility,
+            columns,
+            indexes: vec![index(&[0]), index(&[1, 2]), index(&[2]), index(&[3])],
+            auto_increment: None,
+        };
+        let (tables, reducers) = (vec![table], Vec::new());
+        Catalog::new(Schema { tables, reducers }.into()).unwrap()
+    }
+
+    fn index_for(routes: &mut Routes, catalog: &Catalog, condition: &str) -> Option<IndexId> {
+        let sql = format!("SELECT * FROM spot WHERE {condition}");
+        let select = parse_select(&sql, Arguments::Given(&[])).unwrap();
+        let scope = Scope::new(catalog, Identity::guest(1));
+        let (scope, filter) = scope.bind_select(&select).unwrap();
+        let rows = Selection::new(&scope.sources[0], filter);
+        routes.access(&rows, catalog.schema()).only_index()
+    }
+
+    #[test]
+    fn the_strips_of_every_box_have_two_routes_between_them() {
+        let (catalog, mut routes) = (catalog(Visibility::Public), Routes::default());
+        for at in [100, 5000] {
+            let [thin, wide] = [2, 99].map(|it| format!("BETWEEN {at} AND {}", at + it));
+            for ([x, y], index) in [([&thin, &wide], 1), ([&wide, &thin], 2)] {
+                let chosen = index_for(&mut routes, &catalog, &format!("x {x} AND y {y}"));
+                assert_eq!(chosen, Some(IndexId(index)));
+            }
+        }
+        assert_eq!(
+            (routes.0.len(), routes.0.values().flatten().count()),
+            (2, 2)
+        );
+    }
+
+    #[test]
+    fn a_route_that_would_lead_to_hidden_rows_or_nowhere_is_not_taken() {
+        let catalog = catalog(Visibility::Rule("owner = :caller".to_owned()));
+        let mut routes = Routes::default();
+        for wrong in [1, 9, 3] {
+            assert_eq!(index_for(&mut routes, &catalog, "x = 7"), Some(IndexId(3)));
+            (routes.0.values_mut()).for_each(|it| *it = Some(IndexId(wrong)));
+        }
+    }
 }

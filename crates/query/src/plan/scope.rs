@@ -421,8 +421,8 @@ impl<'a> Scope<'a> {
 
 pub(crate) fn cannot_compute() -> Error {
     bad_query(
-        "there is no arithmetic, AVG, DISTINCT, HAVING or LEFT JOIN in a player's query or a live one; \
-         an administrator's one-off query has them",
+        "there is no arithmetic, AVG, DISTINCT, HAVING or LEFT JOIN in a visibility rule, or in a live query that \
+         has no rate",
     )
 }
 

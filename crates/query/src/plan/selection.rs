@@ -142,7 +142,12 @@ impl Selection {
     }
 
     /// How many rows pass the filter, if that can be told without reading them.
-    pub(crate) fn count(&self, access: &Access, tables: &Tables, budget: &mut Budget) -> Option<Result<u64, Error>> {
+    pub(crate) fn count(
+        &self,
+        access: &Access,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Option<Result<u64, Error>> {
         if self.filter == Filter::ALWAYS {
             return Some(Ok(tables.len(self.table)));
         }

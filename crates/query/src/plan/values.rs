@@ -359,7 +359,10 @@ impl ValueSet {
 fn gaps(spans: &[[Cut; 2]]) -> impl Iterator<Item = [Cut; 2]> {
     let ends = spans.iter().map(|[_, end]| end.clone());
     let starts = spans.iter().map(|[start, _]| start.clone());
-    let gaps = [Cut::FIRST].into_iter().chain(ends).zip(starts.chain([Cut::LAST]));
+    let gaps = [Cut::FIRST]
+        .into_iter()
+        .chain(ends)
+        .zip(starts.chain([Cut::LAST]));
     gaps.map(<[Cut; 2]>::from)
 }
 

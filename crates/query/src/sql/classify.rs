@@ -1,4 +1,4 @@
-//! Which planner a parsed query needs. There is one grammar, and only an administrator's one-off query may use all of it.
+//! Which planner a parsed query needs. There is one grammar, and only a query that is run whole, once or at a rate, may use all of it.
 
 use super::{ColumnName, Condition, Item, Operand, Piece, Select, Term};
 

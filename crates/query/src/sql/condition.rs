@@ -5,6 +5,7 @@ use reprise_types::Error;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
+use super::exists::exists;
 use super::{Comparison, Condition, Cursor, Literal, Operand};
 use crate::bad_query;
 use crate::limits::{COMPARISONS_PER_PATTERN, MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
@@ -56,6 +57,13 @@ impl Cursor<'_> {
         }
 
         self.count_comparisons(1)?;
+        // A column may be called `exists` too, and a rule's grammar cannot grow.
+        if !self.is_rule
+            && self.peek_second() == &Token::LParen
+            && self.take_keyword(Keyword::EXISTS)
+        {
+            return exists(&*self.subquery()?);
+        }
         self.test()
     }
 

@@ -10,6 +10,7 @@ mod classify;
 mod condition;
 mod cursor;
 mod decimal;
+mod exists;
 mod formula;
 mod lexer;
 mod literal;

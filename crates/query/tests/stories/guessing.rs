@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::game::{ANN, BOB, Game, table, told};
 
 /// Each hides Bob's cloaked ships from Ann.
-const RULES: [&str; 8] = [
+pub(crate) const RULES: [&str; 8] = [
     "cloak <> 1",
     "cloak = 0",
     "cloak <> 1 OR owner = :caller",
@@ -17,13 +17,13 @@ const RULES: [&str; 8] = [
     "cloak <= (SELECT x - 7 FROM buoy WHERE id = 1)",
     "cloak <> 1 OR :caller IN (SELECT friend FROM ally WHERE friend <> :caller)",
 ];
-const SHIP_INDEXES: [&[&[u16]]; 3] = [
+pub(crate) const SHIP_INDEXES: [&[&[u16]]; 3] = [
     &[&[0], &[1]],
     &[&[0], &[1], &[3]],
     &[&[0], &[1], &[2, 1], &[3, 1]],
 ];
 
-fn sea(rule: &str, indexes: &[&[u16]]) -> Game {
+pub(crate) fn sea(rule: &str, indexes: &[&[u16]]) -> Game {
     use Type::{U32, U64};
     let ship = [
         ("id", U64),
@@ -46,7 +46,7 @@ fn sea(rule: &str, indexes: &[&[u16]]) -> Game {
     game
 }
 
-fn launch(game: &mut Game, id: u64, x: u32, owner: Identity) {
+pub(crate) fn launch(game: &mut Game, id: u64, x: u32, owner: Identity) {
     game.put(
         "ship",
         json!([id, x, u32::from(owner == BOB), owner.to_string()]),
@@ -76,6 +76,14 @@ fn no_query_costs_more_for_guessing_where_the_hidden_ships_are() {
         "SELECT b.* FROM buoy b JOIN ship s ON s.x = b.x WHERE b.id = 1",
         "SELECT COUNT(*) FROM ship a JOIN ship b ON b.x = a.x",
         "SELECT * FROM buoy WHERE x IN (SELECT x FROM ship WHERE x = 7)",
+        "SELECT * FROM buoy b WHERE NOT EXISTS (SELECT * FROM ship s WHERE s.x = b.x)",
+        "SELECT * FROM ship WHERE (x - 7) * (x - 7) <= 4",
+        "SELECT AVG(x * 2) FROM ship WHERE x + 1 = 8",
+        "SELECT * FROM buoy WHERE x > (SELECT COUNT(*) FROM ship WHERE x = 7)",
+        "SELECT b.id, s.x FROM buoy b LEFT JOIN ship s ON s.x = b.x",
+        "SELECT b.id, s.x FROM buoy b LEFT JOIN ship s ON s.id = b.ship",
+        "SELECT b.id, s.x FROM buoy b LEFT JOIN ship s ON s.cloak = b.x",
+        "SELECT t.id FROM buoy b LEFT JOIN ship s ON s.x = b.x JOIN ship t ON t.owner = s.owner",
     ];
     for (rule, indexes) in RULES
         .iter()
@@ -152,6 +160,7 @@ fn a_guess_at_what_a_rule_finds_costs_the_same_whether_it_is_right_or_wrong() {
                 "SELECT * FROM ship WHERE owner = ? ORDER BY x LIMIT 1",
                 &format!("SELECT * FROM ship WHERE owner = ? {padding}"),
                 "SELECT s.* FROM buoy b JOIN ship s ON s.x = b.x WHERE s.owner = ?",
+                "SELECT s.* FROM buoy b LEFT JOIN ship s ON s.x = b.x AND s.owner = ?",
                 "SELECT b.* FROM buoy b JOIN ship s ON s.id = b.ship WHERE s.owner = ? AND b.id = 1",
             ]
             .map(|sql| (indexes, sql.to_owned()))
@@ -300,6 +309,7 @@ fn a_costly_rule_is_paid_for_on_keys_that_are_looked_up_whether_or_not_they_are_
             "SELECT * FROM note WHERE id IN (?)",
             "SELECT p.* FROM pin p JOIN note n ON n.id = p.note WHERE p.id IN (?)",
             "SELECT n.* FROM pin p JOIN note n ON n.id = p.note WHERE p.id IN (?)",
+            "SELECT n.id FROM pin p LEFT JOIN note n ON n.id = p.note WHERE p.id IN (?)",
         ] {
             let keys = |it: std::ops::Range<u32>| Vec::from_iter(it.map(|it| it.to_string()));
             let [hidden, missing, one] =

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod blame;
+mod computing;
 mod constants;
 mod crowds;
 mod derived;

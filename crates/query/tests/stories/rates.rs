@@ -20,8 +20,9 @@ fn a_refusal_names_a_rate_only_if_one_would_help() {
     let refusal = |sql: &str| game.catalog.live(sql, ANN).unwrap_err().message;
 
     assert!(refusal(BY_CHUNK).contains("EVERY 500 MS"));
+    assert!(refusal("SELECT AVG(x) FROM location").contains("EVERY 500 MS"));
     for hopeless in [
-        "SELECT AVG(x) FROM location",
+        "SELECT ABS(x) FROM location",
         "EXPLAIN SELECT * FROM location",
         "SELECT * FROM secret",
     ] {

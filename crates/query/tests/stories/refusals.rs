@@ -13,20 +13,14 @@ const ONE_OFF: &str = "
     SELECT * FROM avatars                                    => try one of: location, avatar, item, whisper
     SELECT nam FROM avatar                                   => try one of: entity, name
     SELECT avatar.name FROM avatar a                         => goes by that alone
-    SELECT DISTINCT name FROM avatar                         => an administrator's one-off query
     SELECT x FROM location GROUP BY chunk                    => put it in GROUP BY
-    SELECT x FROM location GROUP BY x HAVING x > 1           => an administrator's one-off query
     SELECT chunk, COUNT(*) FROM location                     => put it in GROUP BY
-    SELECT COUNT(DISTINCT chunk) FROM location               => an administrator's one-off query
     SELECT COUNT(*) FILTER (WHERE x = 1) FROM location       => expected FROM
     SELECT COUNT(*) FROM location ORDER BY x                 => put it in GROUP BY
-    SELECT AVG(x) FROM location                              => an administrator's one-off query
     SELECT ABS(x) FROM location                              => the only functions are COUNT, SUM
-    SELECT x + 1 FROM location                               => no arithmetic
     SELECT SUM(name) FROM avatar                             => SUM needs a number
     SELECT x, y AS x FROM location                           => rename one with AS
     SELECT * FROM avatar, location                           => write JOIN
-    SELECT name FROM avatar LEFT JOIN location ON x = 1      => an administrator's one-off query
     SELECT name FROM avatar FULL JOIN location ON x = 1      => the only joins are
     SELECT name FROM avatar ANTI JOIN location ON x = 1      => found `ANTI`
     SELECT name FROM avatar JOIN location ON x = 1           => an equality with an indexed column
@@ -37,12 +31,12 @@ const ONE_OFF: &str = "
     SELECT * FROM avatar; SELECT * FROM avatar               => expected the end of the query
     SELECT * FROM avatar FOR UPDATE                          => expected the end of the query
     SELECT * FROM avatar WHERE entity IN (SELECT 1)          => expected FROM
-    SELECT * FROM avatar WHERE EXISTS (SELECT * FROM item)   => column IN (SELECT
+    SELECT * FROM avatar a WHERE EXISTS (SELECT * FROM item WHERE id > a.entity) => sees only its own tables
+    SELECT * FROM avatar WHERE EXISTS (SELECT COUNT(*) FROM item) => has no totals
     SELECT * FROM item WHERE id IN (SELECT * FROM avatar)    => selects one column
     SELECT * FROM item WHERE id IN (SELECT x FROM location)  => same simple type
     SELECT * FROM item WHERE id IN (SELECT item.id FROM avatar) => sees only its own tables
     SELECT * FROM item WHERE owner = (SELECT owner FROM whisper) => subscribe to it
-    SELECT * FROM avatar WHERE entity + 1 = 2                => no arithmetic
     SELECT * FROM avatar WHERE entity = 1.5                  => write a whole number
     SELECT * FROM avatar WHERE entity = $1                   => the only parameter is
     SELECT * FROM avatar WHERE name ILIKE 'a%'               => case matters
@@ -57,6 +51,13 @@ const ONE_OFF: &str = "
     SELECT * FROM whisper                                    => subscribe to it";
 
 const LIVE: &str = "
+    SELECT DISTINCT name FROM avatar                                                => no arithmetic
+    SELECT x FROM location GROUP BY x HAVING x > 1                                  => GROUP BY or
+    SELECT COUNT(DISTINCT chunk) FROM location                                      => no arithmetic
+    SELECT AVG(x) FROM location                                                     => no arithmetic
+    SELECT x + 1 FROM location                                                      => no arithmetic
+    SELECT name FROM avatar LEFT JOIN location ON x = 1                             => no arithmetic
+    SELECT * FROM avatar WHERE entity + 1 = 2                                       => no arithmetic
     SELECT name FROM avatar                                                         => select `entity` too
     SELECT * FROM avatar a JOIN location l ON a.entity = l.entity                   => rows of one table
     SELECT a.entity, l.x FROM avatar a JOIN location l ON a.entity = l.entity       => rows of one table
@@ -119,7 +120,7 @@ fn hostile_text_is_refused() {
             "subqueries",
         ),
         ("x=1 OR ".repeat(2_000), "comparisons"),
-        (format!("x = {}1", "1+".repeat(8_000)), "no arithmetic"),
+        (format!("x = {}'a'", "1+".repeat(8_000)), "number"),
         (format!("x IN ({}1)", "1,".repeat(8_000)), "split it up"),
         (
             format!("x = {}.5", "9".repeat(16_000)),

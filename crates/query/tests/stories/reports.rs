@@ -1,4 +1,4 @@
-//! An administrator's queries that compute.
+//! Queries that compute.
 
 use reprise_query::Budget;
 use reprise_types::evolution::parse_type;
@@ -54,7 +54,7 @@ fn ask(sql: &str, viewer: Identity) -> Result<Json, String> {
 }
 
 #[test]
-fn an_administrator_can_compute_and_a_player_cannot() {
+fn a_player_can_compute_as_an_administrator_can() {
     for (sql, rows) in [
         (
             "SELECT DISTINCT item FROM sale ORDER BY item",
@@ -99,7 +99,7 @@ fn an_administrator_can_compute_and_a_player_cannot() {
         ),
     ] {
         assert_eq!(ask(sql, Identity::OWNER), Ok(rows), "{sql}");
-        assert!(ask(sql, ANN).is_err());
+        assert_eq!(ask(sql, ANN), ask(sql, Identity::OWNER));
     }
 }
 
@@ -125,7 +125,7 @@ fn conditions_compute_and_outer_joins_keep_rows_with_no_partner() {
             Ok(rows.parse().unwrap()),
             "{sql}"
         );
-        assert!(ask(sql, ANN).is_err(), "{sql}");
+        assert_eq!(ask(sql, ANN), ask(sql, Identity::OWNER), "{sql}");
     }
 }
 

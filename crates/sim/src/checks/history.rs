@@ -241,6 +241,11 @@ impl History {
         Ok(&checkpoint.ok_or_else(|| promise.broken(problem()))?.state)
     }
 
+    /// The states from a position on.
+    pub(super) fn states_since(&self, position: Position) -> impl Iterator<Item = &State> {
+        self.checkpoints.range(position..).map(|(_, it)| &it.state)
+    }
+
     pub(super) fn run_of(&self, session: SessionId, call: Sequence) -> Option<&Run> {
         self.runs.get(self.calls.get(&(session, call))?)
     }

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use reprise_client::{Core, RowChange};
 use reprise_query::EventDelivery;
+use reprise_query::limits::{MAX_SAMPLE_BYTES, MAX_SAMPLE_ROWS};
 use reprise_types::Position;
 
 use super::Promise::{OnlyForward, TrueViews};
 use super::{Checked, History, require, unpack_rows};
+use crate::model::State;
 use crate::workloads::Watch;
 
 /// Follows one client's view.
@@ -56,6 +58,18 @@ impl ViewCheck {
 
     pub(crate) fn asked_for(&mut self, watch: Watch) {
         self.meanings.insert(watch.sql.clone(), watch);
+    }
+
+    /// Whether the model confirms that a query with `EVERY` has had too large a result, since some position.
+    pub(crate) fn has_outgrown(&self, sql: &str, since: Position, history: &History) -> bool {
+        let watch = &self.meanings[sql];
+        let is_too_large = |state: &State| {
+            let table = state.schema().table_id(&watch.table);
+            let rows = table.map_or(Vec::new(), |it| watch.rows(state, it));
+            rows.len() > MAX_SAMPLE_ROWS
+                || rows.iter().map(Vec::len).sum::<usize>() > MAX_SAMPLE_BYTES
+        };
+        sql.contains(" EVERY ") && history.states_since(since).any(is_too_large)
     }
 
     /// Promises 5 and 9, after an update has been applied to the cache.

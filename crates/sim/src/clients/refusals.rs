@@ -123,11 +123,14 @@ impl Simulation {
             }
             | News::ViewLost(error)
             | News::QueryLost { error, .. } => {
-                let is_outdated =
-                    |(sql, since): (&String, &Position)| schemas(*since).differ_for(sql);
+                let is_of_size = error.message.contains("EVERY gives at most");
+                let is_impossible = |(sql, &since): (&String, &Position)| {
+                    schemas(since).differ_for(sql)
+                        || is_of_size && client.view.has_outgrown(sql, since, history)
+                };
                 (
                     error,
-                    error.code == ErrorCode::BadQuery && client.watched.iter().any(is_outdated),
+                    error.code == ErrorCode::BadQuery && client.watched.iter().any(is_impossible),
                 )
             }
             News::Disconnected(error) | News::Closed(Some(error)) => (error, false),

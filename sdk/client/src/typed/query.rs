@@ -304,6 +304,18 @@ impl<R: Row> Query<R> {
         self
     }
 
+    /// The same query at a rate: it is run again after each `gap`, from 50 ms to an hour, if its tables have changed.
+    /// Its rows then keep their order, and are [read by this text](crate::Cache::result).
+    pub fn every(self, gap: Duration) -> String {
+        // Such a query would give a row once for each of its partners.
+        let distinct = if self.join.is_some() { "DISTINCT " } else { "" };
+        format!(
+            "SELECT {distinct}a.* {} EVERY {} MS",
+            Clauses(&self),
+            gap.as_millis()
+        )
+    }
+
     /// SQL applies its limit last, so a later step would find rows that the limit had left out.
     fn check_unlimited(&self, step: &str) {
         assert!(self.limit.is_none(), "`{step}` must come before `limit`");
@@ -369,6 +381,14 @@ mod tests {
     fn a_second_limit_brings_back_no_rows() {
         assert_eq!(top().limit(4).to_string(), top().to_string());
         assert!(top().limit(1).to_string().ends_with("LIMIT 1"));
+    }
+
+    #[test]
+    fn a_rate_comes_last_and_a_join_that_has_one_gives_each_row_once() {
+        let gap = Duration::from_secs(1);
+        assert_eq!(top().every(gap), format!("{} EVERY 1000 MS", top()));
+        let joined = Query::default().join(Query::default(), POINTS, POINTS);
+        assert!(joined.every(gap).starts_with("SELECT DISTINCT a.* FROM"));
     }
 
     #[test]

@@ -53,7 +53,9 @@ impl Feeds {
             let template = self.derived.templates.hold(plan);
             let plan = template.plan.clone();
             (self.derived.bound).get_or_insert_with(id, || Binding::new(template));
-            self.work_for(&[id], |feeds, budget| feeds.bind(&plan, keys, &mut walk, budget));
+            self.work_for(&[id], |feeds, budget| {
+                feeds.bind(&plan, keys, &mut walk, budget)
+            });
 
             // A crowd may open its views all at once, and each is bound once for that.
             walk.size = query.sides().map(|side| side.filter.size()).sum();
@@ -125,9 +127,16 @@ impl Feeds {
             if !self.open.is_wanted(id) {
                 continue;
             }
-            let Binding { template, inputs, .. } = &self.derived.bound[&id];
-            let (Template { plan, number }, mut walk) = (template.clone(), Walk::new(id, &resolver));
-            let mut changed = Changed::from_iter(inputs.iter().map(|&it| run.binary_search(&(id, it)).is_ok()));
+            let Binding {
+                template, inputs, ..
+            } = &self.derived.bound[&id];
+            let (Template { plan, number }, mut walk) =
+                (template.clone(), Walk::new(id, &resolver));
+            let mut changed = Changed::from_iter(
+                inputs
+                    .iter()
+                    .map(|&it| run.binary_search(&(id, it)).is_ok()),
+            );
             let mut stages = plan.stages.iter().flatten();
             if plan.has_own_end() || stages.any(|it| has_any(&changed, &it.0.inputs)) {
                 self.work_for(&[id], |feeds, budget| {
@@ -144,7 +153,8 @@ impl Feeds {
             }
 
             let binding = &self.derived.bound[&id];
-            let has_moved = self.open.is_wanted(id) && plan.sides().any(|it| has_any(&changed, &it.inputs));
+            let has_moved =
+                self.open.is_wanted(id) && plan.sides().any(|it| has_any(&changed, &it.inputs));
             if let Some(plain) = binding.plain().filter(|_| has_moved) {
                 let answers = plan.sides().flat_map(|it| &it.inputs);
                 let answers = answers.map(|&it| binding.inputs[it]).collect();
@@ -202,7 +212,11 @@ impl Feeds {
             let leaving = leaving.into_iter().map(|it| [Some(it), None]);
             let rows = leaving.chain(entering.into_iter().map(|it| [None, Some(it)]));
 
-            let has_changed = derived.probes.get_mut(old).values_mut().apply(signed(rows, column));
+            let has_changed = derived
+                .probes
+                .get_mut(old)
+                .values_mut()
+                .apply(signed(rows, column));
             walk.anchors += derived.probes.shift(old, Some(key), None, tables.schema());
             self.renew_lease(old);
             return Ok(has_changed);

@@ -66,12 +66,18 @@ impl Feeds {
         for group in groups {
             let old = group[0].0.0;
             let origin = origins.get_mut(&old).expect("it was entered");
-            let may_shift = origin.query.link().is_none() && self.open.get(old).holders == origin.movers;
+            let may_shift =
+                origin.query.link().is_none() && self.open.get(old).holders == origin.movers;
             if may_shift {
                 self.match_earlier(origin.query.table(), batch.tables, batch.net, earlier);
             }
             let members = SmallVec::<[_; 4]>::from_iter(group.iter().map(|it| it.1));
-            let lead = |place| Some((place, self.lead(&members[place..], (old, may_shift), &resolver, batch)?));
+            let lead = |place| {
+                Some((
+                    place,
+                    self.lead(&members[place..], (old, may_shift), &resolver, batch)?,
+                ))
+            };
             match (0..members.len()).find_map(lead) {
                 Some((_, None)) => origin.movers = 0,
                 Some((leader, Some(new))) => {
@@ -101,7 +107,9 @@ impl Feeds {
         let new = self.work_for(&[id], |feeds, budget| {
             let plain = feeds.plain_of(&plan, &mut walk, budget)?;
             match may_shift && feeds.can_shift(old, &plain) {
-                true => feeds.move_plain(old, plain, &mut walk, batch, budget).map(|()| None),
+                true => feeds
+                    .move_plain(old, plain, &mut walk, batch, budget)
+                    .map(|()| None),
                 false => feeds.hold_plain(plain, &mut walk).map(Some),
             }
         });
@@ -132,7 +140,10 @@ impl Feeds {
         let (table_id, mut strips) = (new.table, [Vec::new(), Vec::new()]);
         for (rows, ends) in strips.iter_mut().zip([[old, new], [new, old]]) {
             if !query.is_on_events() {
-                *rows = self.derived.routes.read_except(ends, batch.tables, budget)?;
+                *rows = self
+                    .derived
+                    .routes
+                    .read_except(ends, batch.tables, budget)?;
                 // Each update is at least a byte.
                 budget.spend_bytes(rows.len())?;
             }
@@ -201,7 +212,11 @@ impl Feeds {
         plan.plain(&self.derived.bound[&walk.feed].inputs, read, budget)
     }
 
-    pub(super) fn hold_plain(&mut self, plain: LiveQuery, walk: &mut Walk<'_, '_>) -> Result<FeedId, Error> {
+    pub(super) fn hold_plain(
+        &mut self,
+        plain: LiveQuery,
+        walk: &mut Walk<'_, '_>,
+    ) -> Result<FeedId, Error> {
         let plain = self.hold(plain, walk.feed).ok_or_else(no_memory)?;
         let feed = self.open.get(plain);
         let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);

@@ -36,7 +36,10 @@ pub(super) fn read(
             let last = rows
                 .last()
                 .filter(|_| !list.is_whole() && key.is_narrowed_eagerly());
-            (kept.list, edge) = (Some(list), last.map(|&it| top.edge_at(it)));
+            // One range is quicker to anchor. If many rows tie with the last, it is narrowed later.
+            let first_key =
+                |&row: &RowRef<'_>| Edge::from([row.datum(top.order[0].column.place).into_owned()]);
+            (kept.list, edge) = (Some(list), last.map(first_key));
             rows.truncate(top.limit);
             rows
         }
@@ -125,7 +128,11 @@ impl Feeds {
         for (place, &id) in stirred.iter().enumerate() {
             self.silence();
             self.derived.probes.prefetch_ahead(&stirred[place..], true);
-            let probe = self.derived.probes.try_get(id).filter(|it| it.gives_values());
+            let probe = self
+                .derived
+                .probes
+                .try_get(id)
+                .filter(|it| it.gives_values());
             let Some(Gives::Values(column)) = probe.map(|it| it.key.gives) else {
                 continue;
             };

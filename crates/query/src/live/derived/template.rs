@@ -106,7 +106,8 @@ impl Stage {
         let mut inputs = SmallVec::new();
         for subquery in rows.filter.subqueries() {
             let (rows, gives) = (&subquery.rows, Gives::Values(subquery.column));
-            let stage = (rows.filter.has_subqueries()).then(|| (Self::of(rows, stages, keys), gives));
+            let stage =
+                (rows.filter.has_subqueries()).then(|| (Self::of(rows, stages, keys), gives));
             if stage.is_none() {
                 let rows = limited(rows, rows.filter.clone());
                 keys.push(Key { rows, gives });
@@ -117,7 +118,10 @@ impl Stage {
         let filter = rows.filter.hollow();
         Self {
             size: filter.size(),
-            rows: Selection { filter, ..rows.clone() },
+            rows: Selection {
+                filter,
+                ..rows.clone()
+            },
             inputs,
         }
     }
@@ -182,7 +186,10 @@ impl Templates {
     /// It panics if a bit has flipped in the template.
     pub(super) fn check(&self, template: &Template) {
         let known = self.all.get(&template.plan).map(|it| (it.0, it.1));
-        check(known == Some((template.number, seal_of(&template.plan))), "template");
+        check(
+            known == Some((template.number, seal_of(&template.plan))),
+            "template",
+        );
     }
 }
 

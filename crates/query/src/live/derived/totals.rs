@@ -10,8 +10,8 @@ use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
 use reprise_types::{Bytes, Error, probe};
 
-use crate::Budget;
 use super::{Binding, Derived};
+use crate::Budget;
 use crate::limits::{PREFETCH_DISTANCE, TOTALS_UPDATE_CHARGE};
 use crate::live::form::{Form, Tallies};
 use crate::live::{FeedId, Feeds, LiveQuery};
@@ -42,7 +42,7 @@ impl RunningTotals {
             change: form.zeros(),
             announced: None,
             base: Arc::default(),
- known_base: None,
+            known_base: None,
             loading_holds: 0,
             has_kept_quiet: false,
         }
@@ -140,7 +140,10 @@ impl Feeds {
 
     /// Sends the totals that this batch has changed, and gives up on a feed whose sum no longer fits.
     pub(super) fn announce_totals(&mut self, tables: &Tables) {
-        let (ids, mut rows) = (std::mem::take(&mut self.derived.unannounced), Default::default());
+        let (ids, mut rows) = (
+            std::mem::take(&mut self.derived.unannounced),
+            Default::default(),
+        );
         for (place, &id) in ids.iter().enumerate() {
             if let Some(&later) = ids.get(place + 2 * PREFETCH_DISTANCE) {
                 self.derived.prefetch_totals(later);
@@ -152,7 +155,12 @@ impl Feeds {
     }
 
     /// The rows are room to work in.
-    fn announce(&mut self, id: FeedId, tables: &Tables, [old, new]: &mut [Vec<u8>; 2]) -> Option<()> {
+    fn announce(
+        &mut self,
+        id: FeedId,
+        tables: &Tables,
+        [old, new]: &mut [Vec<u8>; 2],
+    ) -> Option<()> {
         let running = self.derived.totals.get_mut(&id)?;
         let announced = running.announced.take()?;
         if announced.has_numbers_of(&running.change) || !self.open.is_wanted(id) {

@@ -10,24 +10,33 @@ use reprise_types::{IndexId, Table, write_escaped};
 use smallvec::SmallVec;
 
 use super::Hit;
-use crate::limits::{LEAST_SPARE_ROWS, ROWS_PER_SPARE_ROW};
+use crate::limits::{LEAST_SPARE_ROWS, MAX_PREFETCHED_PLACES, ROWS_PER_SPARE_ROW};
 use crate::live::audit::{check, seal_of};
 use crate::live::step::Step;
 use crate::plan::{Datum, RowRef, Selection, Top};
 
-type Bytes = SmallVec<[u8; 24]>;
+/// Bytes that sort as rows do. None are the start of others, so the first can be padded, and compared as numbers.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Order {
+    head: [u64; HEAD_WORDS],
+    /// It is behind a thin pointer, since few have one.
+    tail: Option<Box<Box<[u8]>>>,
+}
+
+const HEAD_WORDS: usize = 3;
+const HEAD_BYTES: usize = HEAD_WORDS * size_of::<u64>();
 
 /// Each column of an order, and whether it descends.
 type Keys = SmallVec<[(u16, bool); 4]>;
 
 /// A row's place in the last order that it was asked for.
 #[derive(Default)]
-pub(super) struct LastOrder(Keys, Bytes);
+pub(super) struct LastOrder(Keys, Order);
 
 /// A row's place in an order that has no ties.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(in crate::live) struct Place {
-    order: Bytes,
+    order: Order,
     /// The row's primary key.
     pub(in crate::live) key: SmallVec<[u8; 16]>,
 }
@@ -38,7 +47,7 @@ pub(in crate::live) struct List {
     /// In order.
     places: VecDeque<Place>,
     /// There is none if it has all of the rows.
-    bound: Option<Bytes>,
+    bound: Option<Order>,
     /// The sum of the places' seals, the bound's and the order's. Each is taken off as it goes, so a flip in one outlasts it.
     seal: u64,
     /// The memory of its places.
@@ -57,10 +66,11 @@ pub(in crate::live) enum Edit {
 pub(in crate::live) type Edits = SmallVec<[Edit; 2]>;
 
 impl Place {
-    fn of(keys: &Keys, table: &Table, row: &[u8]) -> Self {
-        let mut key = Vec::new();
-        table.write_key(&mut key, IndexId::PRIMARY, row);
-        Self::with_key(keys, RowRef::new(table, row), &key)
+    /// `key` is room to work in.
+    fn of(keys: &Keys, table: &Table, row: &[u8], key: &mut Vec<u8>) -> Self {
+        key.clear();
+        table.write_key(key, IndexId::PRIMARY, row);
+        Self::with_key(keys, RowRef::new(table, row), key)
     }
 
     fn with_key(keys: &Keys, row: RowRef<'_>, key: &[u8]) -> Self {
@@ -71,33 +81,47 @@ impl Place {
     }
 
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.order.len() + self.key.len()
+        size_of::<Self>()
+            + self
+                .order
+                .tail
+                .as_ref()
+                .map_or(0, |it| size_of_val(&**it) + it.len())
+            + self.key.len()
     }
 }
 
-/// Bytes that sort as the rows do. No column's are the start of another value's, so inverting them reverses their order.
-fn order_of(keys: &Keys, row: RowRef<'_>) -> Bytes {
-    let mut order = Bytes::new();
+/// No column's bytes are the start of another value's, so inverting them reverses their order.
+fn order_of(keys: &Keys, row: RowRef<'_>) -> Order {
+    let (mut head, mut tail, mut length) = ([0; HEAD_BYTES], Vec::new(), 0);
     for &(column, is_descending) in keys {
-        let start = order.len();
+        let mut write = |bytes: &[u8]| {
+            for byte in bytes.iter().map(|&it| if is_descending { !it } else { it }) {
+                match head.get_mut(length) {
+                    Some(slot) => *slot = byte,
+                    None => tail.push(byte),
+                }
+                length += 1;
+            }
+        };
         match row.datum(column) {
-            Datum::Null | Datum::Top => order.push(0),
+            Datum::Null | Datum::Top => write(&[0]),
             Datum::Number(bits) => {
                 let zeros = bits.leading_zeros() as usize / 8;
-                order.push((1 + size_of::<u128>() - zeros) as u8);
-                order.extend_from_slice(&bits.to_be_bytes()[zeros..]);
+                write(&[(1 + size_of::<u128>() - zeros) as u8]);
+                write(&bits.to_be_bytes()[zeros..]);
             }
             Datum::Bytes(text) => {
                 let mut escaped = vec![1];
                 write_escaped(&mut escaped, &text);
-                order.extend_from_slice(&escaped);
+                write(&escaped);
             }
         }
-        if is_descending {
-            order[start..].iter_mut().for_each(|byte| *byte = !*byte);
-        }
     }
-    order
+    Order {
+        head: std::array::from_fn(|word| u64::from_be_bytes(head.as_chunks().0[word])),
+        tail: (!tail.is_empty()).then(|| Box::new(tail.into())),
+    }
 }
 
 impl List {
@@ -118,7 +142,11 @@ impl List {
                 .iter()
                 .map(|it| (it.column.place, it.is_descending)),
         );
-        let places = VecDeque::from_iter(rows.iter().map(|it| Place::of(&keys, table, it.bytes)));
+        let mut key = Vec::new();
+        let places = VecDeque::from_iter(
+            rows.iter()
+                .map(|it| Place::of(&keys, table, it.bytes, &mut key)),
+        );
         let mut list = Self {
             keys,
             limit: top.limit,
@@ -155,6 +183,9 @@ impl List {
 
     /// Starts to fetch the places that most changes read.
     pub(in crate::live) fn prefetch(&self) {
+        if self.places.len() <= MAX_PREFETCHED_PLACES {
+            return self.places.iter().for_each(reprise_store::prefetch);
+        }
         let places = [
             self.places.front(),
             self.edge(),
@@ -285,6 +316,6 @@ impl List {
 
     #[cfg(test)]
     pub(in crate::live) fn flip_bit(&mut self) {
-        self.bound = Some(Bytes::new());
+        self.bound = Some(Order::default());
     }
 }

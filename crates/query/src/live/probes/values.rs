@@ -46,14 +46,19 @@ impl Values {
         let (nulls, changes) = changes.split_at(changes.partition_point(|it| it.0 == Datum::Null));
         self.nulls = grown(self.nulls, growth(nulls));
         let runs = changes.chunk_by(|left, right| left.0 == right.0);
-        let runs = runs.map(|run| (run[0].0.borrowed(), growth(run))).filter(|it| it.1 != 0);
+        let runs = runs
+            .map(|run| (run[0].0.borrowed(), growth(run)))
+            .filter(|it| it.1 != 0);
 
         let number = |(value, growth)| match value {
             Datum::Number(number) => Some((number, growth)),
             _ => None,
         };
         let (values, counts) = (&self.found.values, &mut self.counts);
-        let numbers = runs.clone().map(number).collect::<Option<SmallVec<[_; 4]>>>();
+        let numbers = runs
+            .clone()
+            .map(number)
+            .collect::<Option<SmallVec<[_; 4]>>>();
         let merged = match values.numbers().zip(numbers) {
             Some((known, changes)) => merge(known, counts, changes).map(|it| ValueSet::among(&it)),
             None => merge(&Vec::from_iter(values.listed()), counts, runs).map(ValueSet::list),
@@ -103,7 +108,10 @@ fn merge<T: Ord + Clone>(
     changes: impl IntoIterator<Item = (T, isize)>,
 ) -> Option<Vec<T>> {
     check(values.len() == counts.len(), "values");
-    let (mut merged, mut new_counts) = (Vec::with_capacity(values.len() + 1), SmallVec::with_capacity(counts.len() + 1));
+    let (mut merged, mut new_counts) = (
+        Vec::with_capacity(values.len() + 1),
+        SmallVec::with_capacity(counts.len() + 1),
+    );
     let (mut start, mut has_changed) = (0, false);
     for (value, growth) in changes {
         let end = start + values[start..].partition_point(|it| *it < value);
@@ -111,7 +119,10 @@ fn merge<T: Ord + Clone>(
         new_counts.extend_from_slice(&counts[start..end]);
         let was_there = values.get(end) == Some(&value);
         let count = grown(if was_there { counts[end] } else { 0 }, growth);
-        (start, has_changed) = (end + usize::from(was_there), has_changed || was_there != (count > 0));
+        (start, has_changed) = (
+            end + usize::from(was_there),
+            has_changed || was_there != (count > 0),
+        );
         if count > 0 {
             merged.push(value);
             new_counts.push(count);

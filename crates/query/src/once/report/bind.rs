@@ -5,12 +5,14 @@ use reprise_types::write::Operation;
 use reprise_types::{Error, Field, IndexId};
 
 use super::matches::{Inputs, Join, Test};
-use super::{Computed, Report};
+use super::{Computed, Report, radius};
 use crate::bad_query;
 use crate::compute::{self, Step, Term, item_named, optional};
-use crate::limits::MAX_REPORT_TERMS;
-use crate::plan::{Column, Scope, SortKey, is_comparable, without_option};
-use crate::sql::{self, ColumnName, Comparison, Condition, Item, Operand, Piece, Select};
+use crate::limits::{MAX_BOXED_RADII, MAX_REPORT_TERMS};
+use crate::plan::{Column, Scope, Selection, SortKey, is_comparable, without_option};
+use crate::sql::{
+    self, ColumnName, Comparison, Condition, FromTable, Item, Operand, Piece, Select,
+};
 
 struct Binder<'a> {
     terms: compute::Binder<'a>,
@@ -85,28 +87,38 @@ impl<'a> Binder<'a> {
         let conjuncts = select.conditions.iter().flat_map(Condition::conjuncts);
         let (ordinary, rest): (Vec<_>, Vec<_>) =
             conjuncts.partition(|it| it.is_ordinary(&is_inner));
+        let mut source = Select {
+            is_explained: select.is_explained,
+            tables: select.tables[..inner].to_vec(),
+            limit: select.limit,
+            offset: select.offset,
+            ..Select::default()
+        };
+        let mut conditions = Vec::from_iter(ordinary.into_iter().cloned());
+        let boxes = rest.iter().map(|it| radius::implied_by(it));
+        for sides in boxes.filter(|it| !it.is_empty()).take(MAX_BOXED_RADII) {
+            // A formula may mix types that a plain comparison may not.
+            source.conditions = sides;
+            if (source.conditions.iter()).all(|it| it.is_ordinary(&is_inner))
+                && scope.nested().bind_select(&source).is_ok()
+            {
+                conditions.append(&mut source.conditions);
+            }
+        }
 
         for (side, from) in select.tables.iter().enumerate().skip(inner) {
-            let join = self.join(side, from.outer.as_ref(), &rest)?;
+            let join = self.join(side, from, &rest)?;
             self.report.joins.push(join);
         }
         self.report.filter = (!rest.is_empty()).then(|| self.test(&rest)).transpose()?;
         Ok(Select {
-            is_explained: select.is_explained,
-            tables: select.tables[..inner].to_vec(),
-            conditions: ordinary.into_iter().cloned().collect(),
-            limit: select.limit,
-            offset: select.offset,
-            ..Select::default()
+            conditions,
+            ..source
         })
     }
 
-    fn join(
-        &mut self,
-        side: usize,
-        outer: Option<&Condition>,
-        rest: &[&Condition],
-    ) -> Result<Join, Error> {
+    fn join(&mut self, side: usize, from: &FromTable, rest: &[&Condition]) -> Result<Join, Error> {
+        let outer = from.outer.as_ref();
         let on = outer.map(|it| self.test(&[it])).transpose()?;
         if on
             .iter()
@@ -147,8 +159,26 @@ impl<'a> Binder<'a> {
                 source.name
             ))
         })?;
+        let alone = Select {
+            tables: vec![FromTable {
+                outer: None,
+                ..from.clone()
+            }],
+            ..Select::default()
+        };
+        let (own, rule) = scope.nested().bind_select(&alone)?;
+        let visible = Selection::new(&own.sources[0], rule);
+        // Under any other rule, each key would read all that the rule leads to.
+        let is_narrowed = |&IndexId(id): &IndexId| {
+            let index = &source.table.indexes[usize::from(id)];
+            !visible.has_rule()
+                || index.unique && index.columns.len() == 1
+                || visible.guarded.contains(key.place)
+                || visible.cover.predicate.is_some()
+        };
+        let index = index.filter(is_narrowed);
         Ok(Join {
-            table: source.id,
+            visible,
             key,
             link,
             index,

@@ -1,7 +1,9 @@
-//! An administrator's query that computes. An ordinary plan finds its rows, and this works out what is shown.
+//! A query that computes. An ordinary plan finds its rows, among those that its viewer may see, and this works out what is shown.
 
 mod bind;
+mod cost;
 mod matches;
+mod radius;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,15 +12,13 @@ use reprise_store::Tables;
 use reprise_types::write::{Expression, Found, Operation, operand, pack};
 use reprise_types::{Bytes, Data, Error, Field, Malformed, Schema, TableId, Value, row};
 
+use self::cost::{Cost, growth};
 use self::matches::{Inputs, Join, Matcher, Test};
 use super::join::JoinPlan;
 use super::sum::Sum;
 use crate::plan::{Datum, Halt, RowRef, SortKey};
 use crate::sql::{Aggregate, Function};
 use crate::{Budget, Query, bad_query};
-
-/// Evaluating this many operations costs as much as reading a row.
-const OPERATIONS_PER_ROW: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Report {
@@ -45,6 +45,14 @@ type Packed = Result<Vec<u8>, Error>;
 /// Takes the packed inputs of a match.
 type Visit<'v> = dyn FnMut(&[u8], &mut Budget) -> Result<(), Halt> + 'v;
 
+/// What a report's subqueries have found.
+#[derive(Default)]
+struct Answers {
+    found: Vec<Found>,
+    /// The memory of the largest of their first values.
+    first_bytes: usize,
+}
+
 /// Columns that are worked out from others.
 #[derive(Debug, Default)]
 struct Computed {
@@ -59,18 +67,19 @@ impl Computed {
     fn over<'a>(
         &'a self,
         columns: &'a [Field],
-        found: &'a [Found],
+        answers: &'a Answers,
     ) -> Result<impl Fn(&[u8], &mut Budget) -> Packed + 'a, Error> {
         let expressions = self
             .formulas
             .iter()
-            .map(|it| Expression::given(it, columns, found));
+            .map(|it| Expression::given(it, columns, &answers.found));
         let expressions = expressions
             .collect::<Result<Vec<_>, _>>()
             .map_err(failure)?;
-        let cost = self.formulas.iter().map(Vec::len).sum::<usize>() / OPERATIONS_PER_ROW;
+        let cost = |it: &Vec<_>| Cost::of(it, columns, answers.first_bytes);
+        let costs = Vec::from_iter(self.formulas.iter().map(cost));
         Ok(move |row: &[u8], budget: &mut Budget| {
-            budget.spend_rows(cost)?;
+            Cost::pay(&costs, row.len(), budget)?;
             let mut out = Vec::with_capacity(32);
             for (expression, field) in expressions.iter().zip(&self.fields) {
                 match &*expression.evaluate(row).map_err(failure)? {
@@ -80,6 +89,7 @@ impl Computed {
                     value => pack(value, &field.ty, &mut out),
                 }
                 .map_err(failure)?;
+                budget.require_bytes(out.len())?;
             }
             Ok(out)
         })
@@ -92,7 +102,7 @@ impl Report {
     }
 
     pub(super) fn reads(&self, table: TableId) -> bool {
-        self.joins.iter().any(|it| it.table == table)
+        self.joins.iter().any(|it| it.reads(table))
             || self.subqueries.iter().any(|it| it.reads(table))
     }
 
@@ -120,11 +130,10 @@ impl Report {
         enough: usize,
         budget: &mut Budget,
     ) -> Result<Vec<Bytes>, Error> {
-        let found = self
-            .subqueries
-            .iter()
-            .map(|it| run_subquery(it, tables, budget));
-        let found = found.collect::<Result<Vec<_>, _>>()?;
+        let mut found = Answers::default();
+        for query in &self.subqueries {
+            found.add(query, tables, budget)?;
+        }
         let matcher = Matcher::new(self, tables, &found, budget)?;
         let each_match = |budget: &mut Budget, visit: &mut Visit<'_>| {
             plan.run(tables, budget, &mut |rows, budget| {
@@ -186,7 +195,7 @@ impl Report {
         &self,
         keys: usize,
         each_match: impl Fn(&mut Budget, &mut Visit<'_>) -> Result<(), Error>,
-        found: &[Found],
+        found: &Answers,
         budget: &mut Budget,
     ) -> Result<Vec<Vec<u8>>, Error> {
         let (measure, (key_fields, arguments)) = (
@@ -211,7 +220,13 @@ impl Report {
             Ok(())
         })?;
 
-        let having = Expression::given(&self.having, &self.group_fields, found).map_err(failure)?;
+        let having =
+            Expression::given(&self.having, &self.group_fields, &found.found).map_err(failure)?;
+        let cost = [Cost::of(
+            &self.having,
+            &self.group_fields,
+            found.first_bytes,
+        )];
         let mut rows = Vec::new();
         for (mut row, tallies) in groups {
             for (place, tally) in tallies.iter().enumerate() {
@@ -221,7 +236,7 @@ impl Report {
                     &mut row,
                 )?;
             }
-            budget.spend_rows(self.having.len() / OPERATIONS_PER_ROW)?;
+            Cost::pay(&cost, row.len(), budget)?;
             if having.holds(&row).map_err(failure)? {
                 rows.push(row);
             }
@@ -303,13 +318,17 @@ fn weight(row: &[u8]) -> usize {
     2 * (size_of::<Vec<u8>>() + row.len())
 }
 
-fn run_subquery(query: &Query, tables: &Tables, budget: &mut Budget) -> Result<Found, Error> {
-    let rows = query.spend(tables, budget)?.into_iter();
-    let values = rows.map(|it| operand(&query.columns()[0].ty, &it));
-    values
-        .collect::<Result<_, _>>()
-        .map(Found::new)
-        .map_err(failure)
+impl Answers {
+    fn add(&mut self, query: &Query, tables: &Tables, budget: &mut Budget) -> Result<(), Error> {
+        let (rows, ty) = (query.spend(tables, budget)?, &query.columns()[0].ty);
+        let bytes = |row: &Bytes| row.len() * growth(ty);
+        budget.spend_bytes(rows.iter().map(|it| bytes(it) - it.len()).sum())?;
+        self.first_bytes = self.first_bytes.max(rows.first().map_or(0, bytes));
+        let values = rows.into_iter().map(|it| operand(ty, &it));
+        let values = values.collect::<Result<_, _>>().map_err(failure)?;
+        self.found.push(Found::new(values));
+        Ok(())
+    }
 }
 
 fn failure(problem: Malformed) -> Error {

@@ -123,7 +123,13 @@ impl Access {
         let (rule, region) = (filter.rule_of(0), Region::of_tests(filter.conjuncts(), 0)?);
         let predicate = source.cover.predicate_for(&rule);
         let is_partial = predicate.is_some_and(|it| it.keeps_all(&rule, &region));
-        let fit = Fit::new((source, &rule), index, (&region, is_partial), None, MAX_INDEX_RANGES);
+        let fit = Fit::new(
+            (source, &rule),
+            index,
+            (&region, is_partial),
+            Some(&[]),
+            MAX_INDEX_RANGES,
+        );
         fit.is_all_visible.then(|| Self {
             table: source.id,
             scans: vec![Scan::new(&fit, &region)],
@@ -132,7 +138,7 @@ impl Access {
             fallback: None,
             padding: 0,
             has_hidden_rows: false,
-            order: None,
+            order: fit.order,
             merit: fit.merit,
             rule,
         })
@@ -422,7 +428,12 @@ pub(crate) fn lookup<'a, E: From<Error>>(
     }
     let range = KeyRange::prefix(prefix);
     let entries = tables.entries(table, index, &range, Direction::Forward);
-    pay_for(rows(entries, &Excepted::default()), definition, budget, visit)
+    pay_for(
+        rows(entries, &Excepted::default()),
+        definition,
+        budget,
+        visit,
+    )
 }
 
 /// The same, among the rows that pass the table's index predicate.
@@ -444,10 +455,7 @@ pub(crate) fn lookup_partial<'a, E: From<Error>>(
     )
 }
 
-fn rows<'a>(
-    entries: Entries<'a, '_>,
-    excepted: &Excepted<'_>,
-) -> impl Iterator<Item = &'a [u8]> {
+fn rows<'a>(entries: Entries<'a, '_>, excepted: &Excepted<'_>) -> impl Iterator<Item = &'a [u8]> {
     entries.rows(|it| !excepted.contains(it.primary_key))
 }
 
