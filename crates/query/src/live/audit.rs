@@ -52,16 +52,13 @@ impl Feeds {
 
     /// For tests: flips the one bit that stops the last feed, if there is one.
     pub fn flip_bit(&mut self) -> Option<()> {
-        self.open
-            .feeds
-            .iter_mut()
-            .flatten()
-            .next_back()?
-            .is_given_up ^= true;
+        let last = self.open.feeds.iter().rposition(Option::is_some)?;
+        self.open.get_mut(FeedId(last as u32)).is_given_up ^= true;
         Some(())
     }
 
     fn audit_feed(&self, id: FeedId, feed: &Feed) {
+        self.open.check_brief(id);
         let watched: usize = feed.watchers.values().map(|&it| it as usize).sum();
         check(feed.holders >= watched + feed.followers.len(), "holders");
         for follower in feed.followers.iter() {

@@ -96,28 +96,16 @@ impl Feeds {
         changes
     }
 
-    /// Finding a row's feed misses the cache five times, one after another. So the rows of a batch are first looked up
-    /// in a loop that does nothing else, where they wait for memory together.
     fn warm(&self, tables: &Tables, net: &NetSteps<'_>) {
         if self.len() < LEAST_WARMED_FEEDS || net.len() > MAX_WARMED_CHANGES {
             return;
         }
-        let mut lookups = Vec::with_capacity(net.len());
         for (id, steps) in net.by_table() {
-            let (table, finder) = (tables.schema().table(id), &self.tables[&id].plain);
-            let [Some(first), Some(second)] =
-                finder.twins.each_ref().map(|it| it.direct.first_exact())
-            else {
-                continue;
-            };
+            let table = tables.schema().table(id);
             let rows = steps.iter().filter_map(|it| it.after.or(it.before));
-            lookups
-                .extend(rows.map(|row| ([first, second], first.key_of(RowRef::new(table, row)))));
-        }
-        for (twins, key) in lookups {
-            for feed in twins.iter().filter_map(|it| it.first_under(key)) {
-                self.open.prefetch(feed);
-            }
+            let rows = rows.map(|it| RowRef::new(table, it));
+            (self.tables[&id].plain).warm(rows.clone(), |feed| self.open.prefetch(feed));
+            self.derived.probes.warm(id, rows);
         }
     }
 
@@ -285,7 +273,7 @@ impl Watched {
             feeds.iter().for_each(|&feed| open.prefetch(feed));
             sort_from(feeds, 0);
             let mut point = None;
-            feeds.retain(|&feed| open.test_at(feed, OUTPUT, row, &mut point));
+            feeds.retain(|&feed| open.confirm(feed, row, &mut point));
         }
     }
 }

@@ -77,7 +77,7 @@ fn entry(feed: FeedId, [first, last]: Extent) -> Entry {
 
 /// Those whose boxes hold the point. All are tested before any is visited, so no branch depends on a test.
 #[inline(always)]
-fn holding<T>(parts: &[(Rectangle, T)], point: [u64; 2]) -> impl Iterator<Item = &T> {
+fn holding<T>(parts: &[(Rectangle, T)], point: [u64; 2]) -> impl Iterator<Item = &T> + Clone {
     let mut hits =
         (parts.iter().rev()).fold(0u64, |hits, it| hits << 1 | u64::from(it.0.holds(point)));
     std::iter::from_fn(move || {
@@ -122,8 +122,18 @@ impl Boxes {
         match self {
             Self::Leaf(entries) => holding(entries, point).for_each(|&feed| visit(feed)),
             Self::Branch(children) => {
-                holding(children, point).for_each(|it| it.search(point, visit))
+                // They then wait for memory together.
+                let children = holding(children, point);
+                children.clone().for_each(Self::prefetch);
+                children.for_each(|it| it.search(point, visit))
             }
+        }
+    }
+
+    fn prefetch(&self) {
+        match self {
+            Self::Leaf(entries) => reprise_store::prefetch(&entries[..]),
+            Self::Branch(children) => reprise_store::prefetch(&children[..]),
         }
     }
 
@@ -192,6 +202,12 @@ impl Boxes {
         match self {
             Self::Leaf(entries) => entries.partition_point(|it| compare(it, entry).is_lt()),
             Self::Branch(children) => {
+                // Each comparison reads the end of a child.
+                for (_, child) in children {
+                    if let Self::Leaf(entries) = child {
+                        entries.last().into_iter().for_each(reprise_store::prefetch);
+                    }
+                }
                 let is_before =
                     |(_, it): &(_, Self)| compare(it.last_of(it.len() - 1), entry).is_lt();
                 children[..children.len() - 1].partition_point(is_before)

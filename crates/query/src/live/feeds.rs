@@ -156,8 +156,8 @@ impl Feeds {
     }
 
     fn add_watcher(&mut self, watcher: Watcher, id: FeedId) -> FeedId {
-        let feed = self.open.feeds[id.place()].as_mut();
-        (self.open.watchers).add(watcher, feed.expect("it was just opened"));
+        let (feed, watchers) = self.open.with_watchers(id);
+        watchers.add(watcher, feed);
         id
     }
 
@@ -283,8 +283,8 @@ impl Feeds {
 
     /// The same for one that was opened for the watcher on this connection.
     pub fn close_for(&mut self, connection: u64, id: FeedId) {
-        let feed = self.open.feeds[id.place()].as_mut();
-        (self.open.watchers).remove(connection, feed.expect("the feed is open"));
+        let (feed, watchers) = self.open.with_watchers(id);
+        watchers.remove(connection, feed);
         self.close(id);
     }
 

@@ -5,6 +5,7 @@
 
 use foldhash::fast::FixedState;
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use super::FeedId;
 use super::anchor::Anchors;
@@ -60,6 +61,24 @@ impl Finder {
 
     pub(super) fn replace(&mut self, feed: FeedId, old: Option<&Anchors>, new: Option<&Anchors>) {
         (self.twins.iter_mut()).for_each(|it| it.replace(feed, old, new));
+    }
+
+    /// Finding a row's feed misses the cache five times, one after another. So many rows are first looked up in a loop
+    /// that does nothing else, where they wait for memory together. `prefetch` is shown a feed that each may find.
+    pub(super) fn warm<'a>(
+        &self,
+        rows: impl Iterator<Item = RowRef<'a>>,
+        prefetch: impl Fn(FeedId),
+    ) {
+        let [Some(first), Some(second)] = self.twins.each_ref().map(|it| it.direct.first_exact())
+        else {
+            return;
+        };
+        let keys = SmallVec::<[_; 64]>::from_iter(rows.map(|it| first.key_of(it)));
+        for key in keys {
+            let found = [first, second].map(|it| it.first_under(key));
+            found.into_iter().flatten().for_each(&prefetch);
+        }
     }
 
     #[inline]

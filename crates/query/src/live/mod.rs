@@ -13,6 +13,7 @@ mod anchor;
 pub(crate) mod audit;
 mod batch;
 mod boxes;
+mod brief;
 mod buckets;
 mod by_feed;
 mod carry;

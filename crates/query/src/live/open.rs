@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
-use super::query::PARTNER;
+use super::brief::Brief;
+use super::query::{OUTPUT, PARTNER};
 use super::sorted::FeedSet;
 use super::usage::Usage;
 use super::watchers::{Lease, Watchers};
@@ -19,7 +20,7 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
-/// What each update reads comes first, and lies in one cache line.
+/// What a test reads comes first, so that it lies in few cache lines.
 #[repr(C, align(64))]
 pub(super) struct Feed {
     comparisons: usize,
@@ -34,8 +35,6 @@ pub(super) struct Feed {
     pub(super) is_silent: bool,
     /// Whether its operations have to be cut down to some columns.
     pub(super) names_columns: bool,
-    /// Whether a row that finds it needs no test.
-    has_exact_anchors: bool,
     pub(super) holders: usize,
     /// The derived feeds that come to this one. Each is one of its holders.
     pub(super) followers: FeedSet,
@@ -76,6 +75,8 @@ pub(super) struct OpenFeeds {
     pub(super) feeds: Vec<Option<Feed>>,
     /// By id, whether a feed is open and has not been given up on. Every charge asks, and this stays in the cache.
     wanted: Vec<bool>,
+    /// By id, those that are known.
+    briefs: Vec<Option<Brief>>,
     free: Vec<FeedId>,
     pub(super) watchers: Watchers,
     pub(super) work_budget: WorkBudget,
@@ -120,7 +121,6 @@ impl Feed {
         let shortcuts = Shortcut::for_sides_of(&query);
         Self {
             seal: seal_of((&shortcuts, &anchors)),
-            has_exact_anchors: is_found_exactly(&query, anchors.as_ref()),
             unindexed_comparisons,
             patterns: query.sides().map(|side| side.filter.patterns()).sum(),
             names_columns: query.named_columns().is_some(),
@@ -143,7 +143,6 @@ impl Feed {
     pub(super) fn replan(&mut self, query: LiveQuery, anchors: Option<Anchors>) {
         self.shortcuts = Shortcut::for_sides_of(&query);
         self.seal = seal_of((&self.shortcuts, &anchors));
-        self.has_exact_anchors = is_found_exactly(&query, anchors.as_ref());
         (self.query, self.anchors) = (query, anchors);
     }
 
@@ -155,6 +154,19 @@ impl Feed {
         old
     }
 
+    /// The feeds that are told what becomes of it.
+    pub(super) fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
+        let is_watched = self.holders > self.followers.len();
+        (self.followers.iter().copied()).chain(is_watched.then_some(id))
+    }
+
+    /// What a row that finds it counts as, in updates, if that needs no test. A join also tests rows that it has found by their partners.
+    pub(super) fn exact_charge(&self) -> Option<u16> {
+        let is_exact =
+            self.query.is_on_one_table() && self.anchors.as_ref()?.are_exact && self.patterns == 0;
+        is_exact.then(|| u16::try_from(1 + self.comparisons / COMPARISONS_PER_UPDATE).ok())?
+    }
+
     /// Starts to fetch what a move reads.
     pub(super) fn prefetch_contents(&self) {
         self.query.prefetch();
@@ -164,11 +176,7 @@ impl Feed {
     pub(super) fn check_seals(&self) {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
-        let is_exact = is_found_exactly(&self.query, self.anchors.as_ref());
-        check(
-            seal == self.seal && is_exact == self.has_exact_anchors,
-            "anchors",
-        );
+        check(seal == self.seal, "anchors");
         check(
             self.names_columns == self.query.named_columns().is_some(),
             "plan",
@@ -205,6 +213,7 @@ impl OpenFeeds {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
             self.wanted.push(false);
+            self.briefs.push(None);
             self.work_budget.add_id();
             self.usage.add_id();
             FeedId(self.feeds.len() as u32 - 1)
@@ -218,14 +227,14 @@ impl OpenFeeds {
 
     /// Takes out the feeds that pass a test, for `insert` to put back.
     pub(super) fn lift(&mut self, test: impl Fn(&Feed) -> bool) -> Vec<(FeedId, Feed)> {
-        let slots = (0..).map(FeedId).zip(&mut self.feeds);
-        slots
-            .filter_map(|(id, slot)| Some((id, slot.take_if(|feed| test(feed))?)))
+        let ids = (0..self.id_count() as u32).map(FeedId);
+        ids.filter_map(|id| Some((id, self.lift_one(id, &test)?)))
             .collect()
     }
 
     /// The same for one, if it is open.
-    pub(super) fn lift_one(&mut self, id: FeedId, test: fn(&Feed) -> bool) -> Option<Feed> {
+    pub(super) fn lift_one(&mut self, id: FeedId, test: impl Fn(&Feed) -> bool) -> Option<Feed> {
+        self.drop_brief(id);
         self.feeds[id.place()].take_if(|feed| test(feed))
     }
 
@@ -248,11 +257,40 @@ impl OpenFeeds {
     }
 
     pub(super) fn get_mut(&mut self, id: FeedId) -> &mut Feed {
-        self.feeds[id.place()].as_mut().expect("the feed is open")
+        self.with_watchers(id).0
+    }
+
+    pub(super) fn with_watchers(&mut self, id: FeedId) -> (&mut Feed, &mut Watchers) {
+        self.drop_brief(id);
+        let feed = self.feeds[id.place()].as_mut().expect("the feed is open");
+        (feed, &mut self.watchers)
+    }
+
+    #[inline]
+    pub(super) fn brief(&mut self, id: FeedId) -> Brief {
+        let feed = || self.feeds[id.place()].as_ref().expect("the feed is open");
+        *self.briefs[id.place()].get_or_insert_with(|| Brief::of(id, feed()))
+    }
+
+    pub(super) fn check_brief(&self, id: FeedId) {
+        let is_true = |it| self.find(id).is_some_and(|feed| Brief::of(id, feed) == it);
+        check(self.briefs[id.place()].is_none_or(is_true), "brief");
+    }
+
+    fn drop_brief(&mut self, id: FeedId) {
+        self.check_brief(id);
+        self.briefs[id.place()] = None;
+    }
+
+    #[cfg(test)]
+    pub(super) fn flip_bit_in_brief(&mut self, id: FeedId) {
+        self.brief(id);
+        self.briefs[id.place()].as_mut().unwrap().flip_bit();
     }
 
     /// Returns the feed if that was its last holder.
     pub(super) fn release(&mut self, id: FeedId) -> Option<Feed> {
+        self.drop_brief(id);
         let slot = &mut self.feeds[id.place()];
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
@@ -267,10 +305,12 @@ impl OpenFeeds {
         Some(feed)
     }
 
-    /// Starts to fetch what an update reads and writes.
+    /// Starts to fetch what a [test](Self::test) reads and writes.
     #[inline]
     pub(super) fn prefetch(&self, id: FeedId) {
-        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 1);
+        if self.briefs[id.place()].is_none_or(|it| it.exact_charge == 0) {
+            reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
+        }
         reprise_store::prefetch(&self.usage.matching[id.place()]);
     }
 
@@ -278,7 +318,7 @@ impl OpenFeeds {
         reprise_store::prefetch(&self.feeds[id.place()]);
     }
 
-    /// Whether a row passes one side of a feed's filter. Unless that is of a join, the row must have found the feed.
+    /// Whether a row passes one side of a feed's filter.
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
         self.test_at(id, side, row, &mut None)
@@ -297,39 +337,54 @@ impl OpenFeeds {
         if feed.is_given_up {
             return false;
         }
-        let is_passed = feed.has_exact_anchors
-            || match feed.shortcuts[side] {
-                Shortcut::Always => true,
-                Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
-                Shortcut::Within { places, ranges } => {
-                    let [x, y] = match point {
-                        Some((known, coordinates)) if *known == places => *coordinates,
-                        _ => {
-                            point
-                                .insert((places, places.map(|it| coordinate(row, it))))
-                                .1
-                        }
-                    };
-                    let within =
-                        |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
-                    within(x, ranges[0]) && within(y, ranges[1])
-                }
-                Shortcut::None => {
-                    let filter = &feed.query.side(side).filter;
-                    let is_passed = filter.accepts(row);
-                    if !is_passed && let Some(work) = work_if_hidden(filter, row) {
-                        self.charge(id, work);
-                        return false;
+        let is_passed = match feed.shortcuts[side] {
+            Shortcut::Always => true,
+            Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
+            Shortcut::Within { places, ranges } => {
+                let [x, y] = match point {
+                    Some((known, coordinates)) if *known == places => *coordinates,
+                    _ => {
+                        point
+                            .insert((places, places.map(|it| coordinate(row, it))))
+                            .1
                     }
-                    is_passed
+                };
+                let within =
+                    |at, [least, most]: [u64; 2]| (least.into()..=most.into()).contains(&at);
+                within(x, ranges[0]) && within(y, ranges[1])
+            }
+            Shortcut::None => {
+                let filter = &feed.query.side(side).filter;
+                let is_passed = filter.accepts(row);
+                if !is_passed && let Some(work) = work_if_hidden(filter, row) {
+                    self.charge(id, work);
+                    return false;
                 }
-            };
+                is_passed
+            }
+        };
         let work = work_on(row, feed.comparisons, feed.patterns);
         match is_passed && side != PARTNER {
             true => self.charge_updates(id, 1 + work / COMPARISONS_PER_UPDATE),
             false => self.charge(id, work),
         }
         is_passed
+    }
+
+    /// The same for a row that has found a feed with no join. If its anchors are exact, that was the test.
+    #[inline(always)]
+    pub(super) fn confirm(
+        &mut self,
+        id: FeedId,
+        row: RowRef<'_>,
+        point: &mut Option<Point>,
+    ) -> bool {
+        let charge = self.brief(id).exact_charge;
+        if charge == 0 || !self.is_wanted(id) {
+            return self.test_at(id, OUTPUT, row, point);
+        }
+        self.charge_updates(id, charge.into());
+        true
     }
 
     /// Takes back the charge for a partner that passed, now that something has come of it.
@@ -352,11 +407,6 @@ impl OpenFeeds {
     pub(super) fn is_interrupted(&self) -> bool {
         !self.unsilenced.is_empty()
     }
-}
-
-/// A join also tests rows that it has found by their partners.
-fn is_found_exactly(query: &LiveQuery, anchors: Option<&Anchors>) -> bool {
-    query.link().is_none() && anchors.is_some_and(|it| it.are_exact)
 }
 
 /// What is not a number lies outside every box, and a very large number only in those that have no upper bound.

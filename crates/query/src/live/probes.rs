@@ -291,6 +291,13 @@ impl Probes {
         reprise_store::prefetch_lines(&raw const self.probes[id.0.place()], lines);
     }
 
+    /// The same for the probes that some changed rows may find.
+    pub(super) fn warm<'a>(&self, table: TableId, rows: impl Iterator<Item = RowRef<'a>>) {
+        if let Some((finder, _)) = self.tables.get(&table) {
+            finder.warm(rows, |id| self.prefetch(ProbeId(id)));
+        }
+    }
+
     /// The same for settling those of some probes that come soon, if they give values, or else if they do not.
     pub(super) fn prefetch_ahead(&self, ids: &[ProbeId], are_values: bool) {
         let at = |place| {

@@ -42,6 +42,7 @@ pub struct LiveQuery {
     seal: u64,
     /// These follow from the definition. They are asked for at every change of view, and it takes several cache misses to read.
     intricacy: usize,
+    has_join: bool,
     /// By side, if it is plain.
     plain_tables: Option<[TableId; 2]>,
 }
@@ -173,6 +174,7 @@ impl LiveQuery {
             schema: Arc::clone(schema),
             seal: seal_of(&definition),
             intricacy: sides().map(|side| side.filter.intricacy()).sum(),
+            has_join: partner.is_some(),
             plain_tables: is_plain.then_some(tables),
             definition: Arc::new(definition),
             footprint: 0,
@@ -200,7 +202,8 @@ impl LiveQuery {
 
     /// It panics if a bit has flipped since the query was planned.
     pub(crate) fn check_seal(&self) {
-        check(seal_of(&self.definition) == self.seal, "plan");
+        let is_true = self.has_join == self.link().is_some();
+        check(is_true && seal_of(&self.definition) == self.seal, "plan");
     }
 
     #[cfg(test)]
@@ -325,6 +328,11 @@ impl LiveQuery {
     /// subquery that finds too much.
     pub fn is_spoilt_by_rows(error: &Error) -> bool {
         error.code == ErrorCode::BadQuery || error.message.starts_with(FINDS_TOO_MUCH)
+    }
+
+    /// Whether it is plain and has no join.
+    pub(super) fn is_on_one_table(&self) -> bool {
+        self.is_plain() && !self.has_join
     }
 
     pub(super) fn is_plain(&self) -> bool {

@@ -189,13 +189,16 @@ impl Feeds {
 
     /// Ends a batch of so many changes.
     pub(super) fn count_sending(&mut self, sent: &FeedChanges, changes: usize) {
-        let usage = &mut self.open.usage;
-        usage.total.changes += changes;
+        self.open.usage.total.changes += changes;
         for (id, range) in &sent.feeds {
             let nanos = COPY_NS + range.len() / SENT_BYTES_PER_NS;
-            let feed = self.open.feeds[id.place()].as_ref();
+            let holds = self
+                .open
+                .is_wanted(*id)
+                .then(|| self.open.brief(*id).watcher_holds);
+            let usage = &mut self.open.usage;
             usage.sending[id.place()] += nanos;
-            usage.total.sending += nanos * feed.map_or(0, |it| it.watcher_holds);
+            usage.total.sending += nanos * holds.unwrap_or(0) as usize;
         }
     }
 }

@@ -180,6 +180,13 @@ fn a_flip_in_what_a_probe_keeps_is_caught() {
 }
 
 #[test]
+fn a_flip_in_a_brief_is_caught() {
+    for sql in PLAIN.into_iter().chain([DERIVED]) {
+        assert_caught(sql, |feeds| feeds.open.flip_bit_in_brief(FEED));
+    }
+}
+
+#[test]
 fn a_flip_in_a_template_is_caught() {
     assert_caught(DERIVED, |feeds| {
         let query = feeds.open.get(FEED).query.clone();

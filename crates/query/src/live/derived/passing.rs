@@ -3,7 +3,7 @@
 use reprise_store::Tables;
 use reprise_types::protocol::delta;
 
-use crate::limits::{JOIN_ROWS_PER_OPERATION, PREFETCH_DISTANCE};
+use crate::limits::JOIN_ROWS_PER_OPERATION;
 use crate::live::{FeedChanges, FeedId, Feeds};
 
 impl Feeds {
@@ -12,25 +12,22 @@ impl Feeds {
     pub(in crate::live) fn pass_on(&mut self, changes: &mut FeedChanges, tables: &Tables) {
         let replayed = std::mem::take(&mut self.derived.replayed);
         let (mut audience, sources) = (Vec::new(), std::mem::take(&mut changes.feeds));
-        for (place, (source, range)) in sources.iter().cloned().enumerate() {
-            if let Some(&(later, _)) = sources.get(place + PREFETCH_DISTANCE) {
-                (self.open.get(later).followers.iter().take(2))
-                    .for_each(|&it| self.open.prefetch(it));
+        for (source, range) in sources {
+            match self.open.brief(source).sole_recipient() {
+                Some(id) => audience.push(id),
+                None => audience.extend(self.audience(source)),
             }
-            if let Some(&(later, _)) = sources.get(place + 2 * PREFETCH_DISTANCE) {
-                self.open.prefetch(later);
-            }
-            let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
-            audience.extend(self.audience(source).filter(is_owed));
+            audience.retain(|id| *id == source || !replayed.contains(id));
             for id in audience.drain(..) {
                 if !self.open.is_wanted(id) {
                     continue;
                 }
-                let (feed, query) = (self.open.get(id), &self.open.get(id).query);
-                let Some(form) = feed.names_columns.then(|| query.named_columns()).flatten() else {
+                if !self.open.brief(id).names_columns {
                     changes.feeds.push((id, range.clone()));
                     continue;
-                };
+                }
+                let query = &self.open.get(id).query;
+                let form = query.named_columns().expect("its brief says so");
                 // Named columns are copied for each feed, so they count towards the ceiling.
                 if changes.operations.len() + range.len() > self.ceiling.bytes {
                     self.open.give_up_on(id);
@@ -49,8 +46,6 @@ impl Feeds {
 
     /// The feeds that are told what becomes of one.
     pub(in crate::live) fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
-        let feed = self.open.get(id);
-        let is_watched = feed.holders > feed.followers.len();
-        (feed.followers.iter().copied()).chain(is_watched.then_some(id))
+        self.open.get(id).audience(id)
     }
 }

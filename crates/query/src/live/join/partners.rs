@@ -68,6 +68,10 @@ impl<'a> Pass<'a> {
             self.feeds.len(),
             is_matched && !self.join.link[PARTNER].is_far,
         );
+        if is_matched && self.rows.len() > start + 1 {
+            let rows = self.rows[start..].iter().copied();
+            self.join.matchers[PARTNER].warm(rows, |feed| self.open.prefetch(feed));
+        }
         for &row in self.rows[start..].iter().filter(|_| is_matched) {
             if self.open.is_interrupted() {
                 break;

@@ -189,6 +189,7 @@ impl List {
         let places = [
             self.places.front(),
             self.edge(),
+            self.places.get(self.limit),
             self.places.back(),
             self.places.get(self.places.len() / 2),
         ];
