@@ -1,6 +1,6 @@
 # Derived queries as chains of probes
 
-It replaces the triggers of [derived queries](derived-queries.md) and [sliding](cheap-lists-and-counts.md).
+It replaces the triggers of [derived queries](derived-queries.md) and [sliding](cheap-lists-and-counts.md). [Templates](templates.md) have since changed how probes are moved.
 
 ## The problem
 

@@ -66,3 +66,35 @@ The first has a price: a view whose sample reads more than a resume may is loade
 
 - Rounds are first come, first served, and a series that is skipped still has its place in one. So each player with 1,024 personal queries at 50 ms can delay others' samples by a round, which is 10 ms at least.
 - An administrator's sample has an administrator's budget, and the other samples of its gateway wait for it.
+
+## Players compute, and take turns
+
+Both of those, and the first thing that it did not do, have since been built.
+
+**Reports are for players too.** Three things had kept them an administrator's.
+
+| The risk | The rule |
+|---|---|
+| An error, such as a division by zero, tells of a row | Nothing is worked out for a row until its rule has shown it. The ordinary planner finds a report's rows, and applies rules as it always did |
+| `LEFT JOIN` read whole tables, or looked keys up in any index | A unique key pays the toll that it pays in any join. Any other key under a rule is asked for as the player could ask for it, so the planner keeps its cost from telling. If that would read all that the rule leads to, those rows are read once |
+| A formula's work and memory were bounded only by its length | Each pass along a value is paid for, and a formula needs room for its copies. A list of a million bytes becomes 32 MB of values |
+
+The tests of guessing now have these shapes under all eight rules. Another compares each player's answer with an administrator's in a world without the hidden rows, by formulas that divide by zero on any hidden one.
+
+**A radius** would have read the whole table for each of 5,000 players, twice a second. A sum of squares under a constant now gives a box, a little too wide, for the planner.
+**`EXISTS`** is read as the `IN` that means the same, with nulls left out on both sides. So `NOT EXISTS` is live without a rate, and needed nothing in the engine.
+
+**Costly samples delay no cheap ones.** There are four sizes, each with rounds of its own: up to 16,384 rows, 262,144, a player's whole budget, and beyond. A run is stopped at its round's size and tried in the next, so a query that grows suddenly holds up no one.
+Within a size, players take turns by self-clocked fair queueing. A shared series counts against the watcher who has least waiting.
+
+| Option | Why not |
+|---|---|
+| Only fair queueing | One run cannot be interrupted, and an administrator's may take minutes |
+| Only sizes | A player's 1,024 cheap queries would still fill a round |
+| A rate limit for each player | The allowance for reading is one already. It bounds what a player takes, and not how long others wait |
+| Sizes by the last cost alone | The first run, or one after the table has grown, would be in the wrong round. Stopping it wastes at most an eighth of its work |
+
+**Seed 91570** of `misstep_while_checks_wait_for_company` was the simulator's fault. The limit of 4,096 rows and 1 MiB is documented, and bounds what a guest can make a gateway keep.
+The refusal is now excused only if the model's own result was over that limit since the client asked.
+
+**Left:** many guests have a turn each, so a crowd of them lengthens a size's rounds as a crowd of honest players would. All sizes share the node's threads for jobs.

@@ -84,7 +84,7 @@ An unreleased Rust client from before `Speaks`, which also asks for 3, fails in 
 | ORD-15, `misstep_while_checks_wait_for_company`, seeds 91000 to 91599 | **Nine were late.** In 91078 the primary changed 160 ms after the misstep, and the new one began the round's wait again. That allows about 0.6 s in all. A new primary's first round now waits for nothing, and none of the 600 is late |
 
 Only the simulator has run that fix: those seeds, and 190 storms. No scenario forces the handover.
-Seed 91570 of the same scenario fails with and without it, since the simulator does not excuse the documented refusal of a sample that is too large. That is not mended.
+Seed 91570 of the same scenario fails with and without it, since the simulator does not excuse the documented refusal of a sample that is too large. That [has since been mended](../decisions/queries-at-a-rate.md#players-compute-and-take-turns).
 
 ## The list
 

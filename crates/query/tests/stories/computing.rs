@@ -136,7 +136,7 @@ fn a_formula_pays_for_each_pass_along_a_long_value_and_needs_room_for_its_copies
     let reducers = Vec::new();
     let mut game = Game::with_schema(Schema { tables, reducers });
     game.put("map", json!([1, "a".repeat(200_000), vec![1; 200_000]]));
-    let tests = vec!["COALESCE(text, text) LIKE '%z'"; 10].join(" OR ");
+    let tests = ["COALESCE(text, text) LIKE '%z'"; 10].join(" OR ");
     let patterns = format!("SELECT id FROM map WHERE {tests}");
     assert!(cost(&game, &patterns) > 10 * 200_000 / 512);
 

@@ -44,6 +44,21 @@ const SHAPES: [&str; 22] = [
     "SELECT COUNT(*) FROM status WHERE hp > 10",
 ];
 
+/// Few queries, which many watch, so that groups move together, and part and meet.
+const SHARED_SHAPES: [&str; 10] = [
+    "SELECT * FROM status",
+    "SELECT * FROM status WHERE hp > 5",
+    "SELECT * FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)",
+    "SELECT id, x FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)",
+    "SELECT * FROM unit WHERE team = 1",
+    "SELECT * FROM unit WHERE owner IN (SELECT owner FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?))",
+    "SELECT * FROM unit WHERE name IN (SELECT name FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)) AND x < 9",
+    "SELECT * FROM link WHERE a > (SELECT id - 70 FROM unit ORDER BY y LIMIT 1) AND b <> ?",
+    "SELECT * FROM unit u WHERE NOT EXISTS (SELECT * FROM unit v WHERE v.score = u.score AND v.id IN #)",
+    "SELECT l.* FROM link l JOIN unit u ON u.id = l.b WHERE u.x BETWEEN (SELECT x - 5 FROM unit WHERE id = ?) \
+     AND (SELECT x + 5 FROM unit WHERE id = ?) AND u.y < (SELECT y FROM unit WHERE id = ?)",
+];
+
 struct View {
     feed: FeedId,
     sql: String,
@@ -119,9 +134,9 @@ fn change(game: &mut Game, drift: i32, dice: &mut ChaCha8Rng) {
 }
 
 impl View {
-    fn open(game: &mut Game, dice: &mut ChaCha8Rng) -> Self {
+    fn open(shapes: &[&str], game: &mut Game, dice: &mut ChaCha8Rng) -> Self {
         let player = dice.random_range(0..40);
-        let sql = SHAPES
+        let sql = shapes
             .choose(dice)
             .unwrap()
             .replace('#', "(SELECT b FROM link WHERE a = ?)");
@@ -178,13 +193,22 @@ fn apply(rows: &mut BTreeMap<Vec<u8>, Vec<u8>>, table: &Table, operations: &[u8]
 
 #[test]
 fn personal_views_equal_fresh_loads_after_every_batch() {
+    follow_and_compare(&SHAPES);
+}
+
+#[test]
+fn views_that_move_in_groups_equal_fresh_loads_after_every_batch() {
+    follow_and_compare(&SHARED_SHAPES);
+}
+
+fn follow_and_compare(shapes: &[&str]) {
     let seeds = std::env::var("PROBE_SEEDS").map_or(4, |it| it.parse().unwrap());
     // In that one, the first change under some totals leaves them as they were.
     for seed in (0..seeds).chain([67]) {
         let (mut game, dice) = (game(), &mut ChaCha8Rng::seed_from_u64(seed));
         (0..1000).for_each(|_| change(&mut game, 0, dice));
         game.commit();
-        let mut views = Vec::from_iter((0..150).map(|_| View::open(&mut game, dice)));
+        let mut views = Vec::from_iter((0..150).map(|_| View::open(shapes, &mut game, dice)));
         for round in 0..80 {
             let (count, drift) = (
                 *[1, 1, 3, 10, 60, 300].choose(dice).unwrap(),
@@ -211,7 +235,7 @@ fn personal_views_equal_fresh_loads_after_every_batch() {
             for _ in 0..3 {
                 let (place, new) = (
                     dice.random_range(0..views.len()),
-                    View::open(&mut game, dice),
+                    View::open(shapes, &mut game, dice),
                 );
                 game.feeds
                     .close(std::mem::replace(&mut views[place], new).feed);
@@ -220,6 +244,35 @@ fn personal_views_equal_fresh_loads_after_every_batch() {
         views.iter().for_each(|it| game.feeds.close(it.feed));
         assert!(game.feeds.is_empty());
     }
+}
+
+#[test]
+fn a_team_that_someone_joins_keeps_its_plain_feed_and_one_copy_of_its_operations() {
+    let mut game = game();
+    let put = |game: &mut Game, id: u64, team: u32| {
+        game.put(
+            "unit",
+            json!([id, 0, 0, team, null, "", viewer(id).to_string()]),
+        );
+        game.put("status", json!([id, 1]));
+    };
+    (0..100).for_each(|id| put(&mut game, id, id as u32 / 50));
+    game.commit();
+    let feeds = Vec::from_iter((0..100).map(|it| game.watch(viewer(it), "SELECT * FROM status")));
+    game.advance();
+
+    put(&mut game, 0, 1);
+    game.put("status", json!([1, 2]));
+    let changes = game.advance();
+
+    let told = |player: usize| crate::game::told(&changes, feeds[player]);
+    assert_eq!(told(49), ["remove 0", "patch 1 0010"]);
+    assert_eq!(told(99), ["put 0"]);
+    assert_eq!(told(0).len(), 49 + 50);
+    assert!(told(0).contains(&"remove 1".to_owned()));
+    let [one, other] = [1, 49].map(|it| changes.get(feeds[it]).unwrap());
+    assert!(std::ptr::eq(one, other));
+    assert_eq!(game.feeds.len(), 100 + 2);
 }
 
 #[test]

@@ -195,6 +195,9 @@ impl Client {
             let dice = &mut Dice::new(dice.clone().number() ^ queries.len() as u64);
             if self.view.takes_samples() && watch.can_be_sampled(&model.state) && dice.one_in(8) {
                 watch.sql += &format!(" EVERY {} MS", dice.pick(&[50, 120, 500]));
+                if watch.can_be_a_report(&model.state) && dice.one_in(2) {
+                    watch.sql = watch.sql.replacen("SELECT", "SELECT DISTINCT", 1);
+                }
             }
             queries.push(watch.sql.clone());
             (self.watched.entry(watch.sql.clone())).or_insert(self.core.position());

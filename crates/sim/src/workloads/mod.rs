@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use reprise_sandbox::Runtime;
-use reprise_types::{Bytes, FailureKind, Identity, Reducer, Schema, TableId, Value};
+use reprise_types::{Bytes, FailureKind, Field, Identity, Reducer, Schema, TableId, Value};
 
 use crate::checks::Checked;
 use crate::dice::Dice;
@@ -194,6 +194,17 @@ impl Watch {
     pub(crate) fn can_be_sampled(&self, state: &State) -> bool {
         let table = (state.schema().table_id(&self.table)).map(|it| state.schema().table(it));
         table.is_some_and(|it| !it.indexes.is_empty()) && !self.sql.contains(" JOIN ")
+    }
+
+    /// Whether it means the same with `DISTINCT`, which breaks ties in its own way and has only one zero.
+    pub(crate) fn can_be_a_report(&self, state: &State) -> bool {
+        let table = (state.schema().table_id(&self.table)).map(|it| state.schema().table(it));
+        let is_float = |it: &Field| {
+            ["f32", "f64"]
+                .iter()
+                .any(|name| it.ty.to_string().contains(name))
+        };
+        self.finish.is_none() && table.is_some_and(|it| !it.columns.iter().any(is_float))
     }
 }
 
