@@ -82,6 +82,11 @@ pub(crate) const STRANGER_BURST: u32 = 128;
 pub(crate) const STRANGER_SHARES: u32 = 8;
 /// The connections that are taken from the peer port before the replicator gets another turn.
 pub(crate) const PEER_ACCEPTS_PER_TURN: usize = 16;
+/// The network is taken to be full if, in this time, one link to a peer in so many has lost a packet...
+pub(crate) const LOSS_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const LOSSY_LINKS_DIVISOR: usize = 3;
+/// ...and together they have lost one packet in this many.
+pub(crate) const PACKETS_PER_LOSS: u64 = 200;
 /// How often missing peers are dialled and quiet links are checked.
 pub(crate) const LINK_UPKEEP: Duration = Duration::from_millis(25);
 /// How long a node leaves the dialling to a peer with a higher id.
@@ -318,7 +323,7 @@ pub(crate) const COMPILE_MEMORY_PER_BYTE: u64 = 192;
 /// What they may make of it.
 pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 256 << 20;
 /// The machine code of a module of this size is kept on disk.
-pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 512 << 10;
+pub(crate) const LEAST_CACHED_MODULE_BYTES: usize = 256 << 10;
 /// The most machine code that is kept there...
 pub(crate) const CODE_CACHE_BYTES: u64 = 1 << 30;
 /// ...or one part in this many of the disk's free space, if that is less.

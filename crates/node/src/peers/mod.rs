@@ -43,6 +43,7 @@ use self::assembly::Assembly;
 pub(crate) use self::assembly::Part;
 use self::cadence::{Cadence, Round, Urgency};
 use self::chunking::ChunkedMessages;
+pub(crate) use self::congestion::Load;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;
