@@ -84,6 +84,10 @@ pub struct Tuning {
     pub messages_in_flight: usize,
     /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
     pub uses_express_path: bool,
+    /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
+    pub replicator_workers: u8,
+    /// They get a thread for each so many events that wait for them. Fewer take less time than waking one does.
+    pub events_per_thread: usize,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -152,6 +156,8 @@ pub struct Tuning {
     pub lost_entries: u64,
     /// How many more players than a peer a copy may always have, before any are moved. At least 1.
     pub spare_players: usize,
+    /// How long a player who has moved is invited nowhere, unless by a copy that has just started.
+    pub least_stay: Duration,
     /// A world that had this many players when all its nodes stopped has its copies begin to serve together.
     pub crowd_players: usize,
     /// A node with this many active worlds is batching: it trades a little latency for processor time.
@@ -227,6 +233,7 @@ impl Tuning {
 }
 
 impl Default for Tuning {
+    #[expect(clippy::too_many_lines, reason = "it has a line for each field")]
     fn default() -> Self {
         Self {
             ping_interval: Duration::from_millis(20),
@@ -239,6 +246,8 @@ impl Default for Tuning {
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
             uses_express_path: true,
+            replicator_workers: 1,
+            events_per_thread: 32,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,
@@ -271,6 +280,7 @@ impl Default for Tuning {
             deep_pipeline: 16,
             lost_entries: 1 << 16,
             spare_players: 8,
+            least_stay: Duration::from_secs(60),
             crowd_players: 4000,
             batching_worlds: 8,
             batching_write_delay: Duration::from_millis(16),

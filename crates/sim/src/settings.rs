@@ -132,6 +132,7 @@ impl Settings {
             tuning: Tuning {
                 // A run does not last for minutes.
                 settling_time: Duration::ZERO,
+                least_stay: LEAST_STAY,
                 ..Tuning::default()
             },
             odd_node: None,
@@ -208,16 +209,22 @@ impl Settings {
             allowed_http: Vec::from_iter(crate::caravans::SHOP.parse()),
             tuning: Tuning {
                 uses_express_path: self.tuning.uses_express_path != (self.odd_node == Some(node)),
+                // Nodes of one cluster differ in it, and a seed's draws stay as they are.
+                replicator_workers: 1 + ((self.segment_bytes + node.0) % 4) as u8,
                 ..self.tuning.clone()
             },
         }
     }
 }
 
+/// A run does not last for the usual minute.
+const LEAST_STAY: Duration = Duration::from_secs(2);
+
 fn nearly_usual(usual: Tuning) -> Tuning {
     Tuning {
         repair_grace: Duration::from_secs(3),
         settling_time: Duration::from_secs(3),
+        least_stay: LEAST_STAY,
         token_lease: usual.peer_timeout * 2,
         ..usual
     }
@@ -307,6 +314,7 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
     let batching_worlds = dice.within(0..=2);
     Tuning {
         spare_players: 1,
+        least_stay: LEAST_STAY,
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
         // So that a few players fill a node, in some runs.

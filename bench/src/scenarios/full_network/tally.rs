@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use reprise_harness::{HostTraffic, Traffic};
 use reprise_types::Moment;
 
-use crate::clock::Window;
+use crate::clock::{self, Window};
 use crate::latency::Latencies;
 use crate::report::{Report, Row};
+use crate::scenarios::other_clients::notes::{Kind, Notes, unix_ms};
 
 /// The numbers of a world, and of a player in it.
 pub(super) type Account = (u32, u32);
@@ -33,6 +35,8 @@ pub(super) struct Tally {
     /// From then until they were welcomed again.
     pub(super) absences: Vec<(Account, Window)>,
     pub(super) wrongs: Vec<String>,
+    /// What had crossed the network at some moments.
+    pub(super) traffic: Vec<(Moment, Traffic)>,
     totals: BTreeMap<Account, i64>,
 }
 
@@ -53,6 +57,40 @@ fn slices(window: &Window, length: Duration) -> impl Iterator<Item = Window> {
 }
 
 impl Tally {
+    /// What a world's players on another client have written down. They do not time what they see of each other.
+    pub(super) fn of_notes(world: u32, notes: Notes) -> Self {
+        let (mut tally, now, now_ms) = (Self::default(), clock::now(), unix_ms());
+        let moment = |ms: f64| Moment(now.0 + ((ms - now_ms) * 1000.0) as i64);
+        for note in notes {
+            let (account, began) = ((world, note.account), moment(note.began));
+            let ended = moment(note.began + note.wait_ms);
+            match note.kind {
+                Kind::Entered => tally.entries.push(began..ended),
+                Kind::Committed | Kind::Refused => {
+                    let answered_at = (note.kind == Kind::Committed).then_some(ended);
+                    tally.payments.extend(answered_at.map(|_| (account, 1)));
+                    tally.calls.push(Call {
+                        due: began,
+                        answered_at,
+                    });
+                }
+                Kind::Invited | Kind::Left => {
+                    let reason = if note.kind == Kind::Left {
+                        "it was lost"
+                    } else {
+                        "an invitation"
+                    };
+                    tally.moves.push((began, reason.to_owned()));
+                    tally.absences.push((account, began..ended));
+                }
+                Kind::Wrong => (tally.wrongs).push(format!(
+                    "a call of {account:?} failed, or is not in its view"
+                )),
+            }
+        }
+        tally
+    }
+
     pub(super) fn merge(&mut self, other: Self) {
         for (account, amount) in other.payments {
             *self.totals.entry(account).or_default() += amount;
@@ -104,6 +142,20 @@ impl Tally {
         last_upset.map_or(0, |it| it + 1)
     }
 
+    /// How fast one of the network's counts rose in a window: at the busiest node, and at the players' host.
+    fn per_s(&self, window: &Window, count: fn(&HostTraffic) -> u64) -> (u64, u64) {
+        let at = |moment| self.traffic.iter().find(|it| it.0 >= moment);
+        let Some((first, last)) = at(window.start).zip(at(window.end).or(self.traffic.last()))
+        else {
+            return (0, 0);
+        };
+        let seconds = last.0.since(first.0).as_secs_f64().max(0.1);
+        let hosts = first.1.hosts.iter().zip(&last.1.hosts);
+        let mut rates = hosts.map(|(a, b)| ((count(b) - count(a)) as f64 / seconds) as u64);
+        let players = rates.next_back().unwrap_or(0);
+        (rates.max().unwrap_or(0), players)
+    }
+
     /// Adds a row for each slice of a phase, and the reasons for its moves.
     pub(super) fn describe(
         &self,
@@ -129,6 +181,11 @@ impl Tally {
                 ("reply_p99_ms", replies.percentile_ms(99.0).into()),
                 ("watcher_p99_ms", watchers.percentile_ms(99.0).into()),
                 ("moves", self.moves_in(&it).into()),
+                ("sent", self.per_s(&it, |it| it.packets).0.into()),
+                ("to_peers", self.per_s(&it, |it| it.peer_packets).0.into()),
+                ("dropped", self.per_s(&it, |it| it.dropped).0.into()),
+                ("players_sent", self.per_s(&it, |it| it.packets).1.into()),
+                ("dials", self.per_s(&it, |it| it.connections).1.into()),
             ];
             report.add_row("timeline", row);
         }

@@ -156,8 +156,8 @@ impl Feeds {
     }
 
     fn add_watcher(&mut self, watcher: Watcher, id: FeedId) -> FeedId {
-        let feed = self.open.feeds[id.place()].as_mut();
-        (self.open.watchers).add(watcher, feed.expect("it was just opened"));
+        let (feed, watchers) = self.open.with_watchers(id);
+        watchers.add(watcher, feed);
         id
     }
 
@@ -216,14 +216,14 @@ impl Feeds {
         })
     }
 
-    /// Whether a plain feed that one derived feed has come to can become another query where it stands.
+    /// Whether a plain feed that only derived feeds hold can become another query where it stands.
     pub(super) fn can_shift(&self, id: FeedId, query: &LiveQuery) -> bool {
         let feed = self.open.get(id);
-        let is_own = feed.holders == 1 && !feed.is_given_up && feed.unindexed_comparisons() == 0;
-        is_own && query.link().is_none() && !self.by_query.contains_key(query)
+        let is_free = !feed.is_given_up && feed.unindexed_comparisons() == 0;
+        is_free && query.link().is_none() && !self.by_query.contains_key(query)
     }
 
-    /// Does that, unless the follower's watchers lack the memory. Returns how many anchors it has.
+    /// Does that, unless the follower's watchers lack the memory. Returns the [work](Anchors::work_after).
     pub(super) fn shift(
         &mut self,
         id: FeedId,
@@ -250,7 +250,11 @@ impl Feeds {
             .replace(id, old.anchors.as_ref(), new.anchors.as_ref());
         let [had, has] = [&old, new].map(|it| it.query.side(OUTPUT).filter.columns(OUTPUT));
         watched.tested.replace(had, has);
-        Some(new.anchors.as_ref().map_or(0, |it| it.list.len()))
+        Some(
+            new.anchors
+                .as_ref()
+                .map_or(0, |it| it.work_after(old.anchors.as_ref())),
+        )
     }
 
     fn hold_again(&mut self, query: &LiveQuery) -> Option<FeedId> {
@@ -279,8 +283,8 @@ impl Feeds {
 
     /// The same for one that was opened for the watcher on this connection.
     pub fn close_for(&mut self, connection: u64, id: FeedId) {
-        let feed = self.open.feeds[id.place()].as_mut();
-        (self.open.watchers).remove(connection, feed.expect("the feed is open"));
+        let (feed, watchers) = self.open.with_watchers(id);
+        watchers.remove(connection, feed);
         self.close(id);
     }
 
