@@ -6,6 +6,8 @@ namespace Reprise
 {
     internal struct Slice : IEquatable<Slice>
     {
+        private const int ShortBytes = 32;
+
         public readonly byte[] Array;
         public readonly int Start;
         public readonly int Length;
@@ -33,8 +35,15 @@ namespace Reprise
         public Slice CopyOver(Slice own)
         {
             if (own.Length != Length || own.Array == null) return Copy();
-            Buffer.BlockCopy(Array, Start, own.Array, own.Start, Length);
+            CopyTo(own.Array, own.Start);
             return own;
+        }
+
+        /// <summary>Most are one column. For those, Mono's own copying takes far longer to start than a loop does to end.</summary>
+        public void CopyTo(byte[] target, int start)
+        {
+            if (Length > ShortBytes) Buffer.BlockCopy(Array, Start, target, start, Length);
+            else for (var place = 0; place < Length; place++) target[start + place] = Array[Start + place];
         }
 
         public bool Equals(Slice other)

@@ -99,7 +99,7 @@ namespace Reprise
         internal Writer Raw(Slice slice)
         {
             MakeRoom(slice.Length);
-            Buffer.BlockCopy(slice.Array, slice.Start, bytes, length, slice.Length);
+            slice.CopyTo(bytes, length);
             length += slice.Length;
             return this;
         }
