@@ -1,11 +1,14 @@
 // Bundles a project with esbuild. `reprise` runs this in the project's folder, from a copy of the SDK.
 //
 //   node bundle.js module OUT   Writes its `script` section to the folder OUT, and lists what it read in `inputs.json`
+//   node bundle.js predicted OUT   Writes the `script` of its module for clients there, if it predicts any reducer
 //   node bundle.js tests OUT    Writes each of its tests there for `node --test`, and lists them in `files.json`
 
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join, resolve } from "node:path";
+import { runInNewContext } from "node:vm";
+import { prune } from "./prune.js";
 
 /** @typedef {{ line: number, column: number, file: string, sourceLine: number }} Mapping */
 
@@ -127,18 +130,25 @@ function bundle(options) {
   return building.catch(() => process.exit(1));
 }
 
-/** @type {(out: string) => Promise<void>} */
-async function bundleModule(out) {
-  const { outputFiles: [map, code] = [], metafile } = await bundle({
-    stdin: { contents: ENTRY, resolveDir: "." },
+/** @type {(entry: string) => import("esbuild").BuildOptions} */
+function scriptOptions(entry) {
+  return {
+    stdin: { contents: entry, resolveDir: "." },
     // Libraries then give the builds that need nothing of Node.
     platform: "browser",
     define: { "process.env.NODE_ENV": '"production"' },
     format: "iife",
+    write: false,
+  };
+}
+
+/** @type {(out: string) => Promise<void>} */
+async function bundleModule(out) {
+  const { outputFiles: [map, code] = [], metafile } = await bundle({
+    ...scriptOptions(ENTRY),
     outfile: "bundle.js",
     sourcemap: "external",
     sourcesContent: false,
-    write: false,
   });
   if (!map || !code) throw new Error("esbuild gave no bundle");
   const mappings = readMappings(JSON.parse(map.text));
@@ -147,6 +157,50 @@ async function bundleModule(out) {
   const inputs = Object.keys(metafile?.inputs ?? {});
   const own = inputs.filter((it) => !isSdk(it) && !it.includes("node_modules/"));
   writeFileSync(join(out, "inputs.json"), JSON.stringify(own));
+}
+
+/**
+ * Loads the project as its tests do, to see which of its reducers have `predict`.
+ * @type {() => Promise<string[]>}
+ */
+async function predictedNames() {
+  const entry = 'import * as game from "./src/index.ts"; globalThis.game = game;';
+  const { outputFiles: [code] = [], metafile } = await bundle(scriptOptions(entry));
+  const own = Object.keys(metafile?.inputs ?? {}).filter((it) => !isSdk(it) && existsSync(it));
+  if (!own.some((it) => /\bpredict\b/.test(readFileSync(it, "utf8")))) return [];
+
+  const quiet = new Proxy({}, { get: () => () => {} });
+  const globals = { game: {}, console: quiet, TextEncoder, TextDecoder, queueMicrotask };
+  runInNewContext(code?.text ?? "", globals);
+  return Object.entries(globals.game).flatMap(([name, it]) =>
+    it?.declaration?.predict ? [name] : [],
+  );
+}
+
+/** @type {(out: string) => Promise<void>} */
+async function bundlePredicted(out) {
+  const names = await predictedNames();
+  if (names.length === 0) return;
+  const imported = names.map((name, place) => `${JSON.stringify(name)} as it${place}`);
+  const named = names.map((name, place) => `[${JSON.stringify(name)}]: it${place}`);
+  const entry = `import "@reprise/module/globals";
+import { ${imported.join()} } from "./src/index.ts";
+import { startPredicting } from "@reprise/module/start";
+startPredicting({ ${named.join()} });`;
+
+  // Without template literals, only a statement at the top level can begin a line.
+  const plain = {
+    supported: { "template-literal": false },
+    legalComments: /** @type {const} */ ("none"),
+  };
+  const { outputFiles: [whole] = [] } = await bundle({
+    ...scriptOptions(entry),
+    ...plain,
+    format: "esm",
+  });
+  const isOwn = (/** @type {string} */ file) => !isSdk(file) && !file.includes("node_modules/");
+  const code = prune(loadEsbuild(), whole?.text ?? "", isOwn);
+  writeFileSync(join(out, "script"), scriptSection(Buffer.from(code), []));
 }
 
 /** @type {(out: string) => Promise<void>} */
@@ -164,4 +218,4 @@ async function bundleTests(out) {
 }
 
 const [what, out = ""] = process.argv.slice(2);
-await (what === "tests" ? bundleTests(out) : bundleModule(out));
+await (what === "tests" ? bundleTests : what === "predicted" ? bundlePredicted : bundleModule)(out);

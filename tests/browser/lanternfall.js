@@ -15,7 +15,7 @@ async function arrive(name) {
   return page;
 }
 
-/** The figures on the page come from the cache, so from the world, and never from a guess. */
+/** But for the ore, which is predicted, these figures come from the world. */
 function shows(page, selector, text) {
   return page.locator(selector, { hasText: new RegExp(`^${text}$`) }).waitFor();
 }

@@ -14,6 +14,17 @@ await press("pay");
 await sees("first", "99 101");
 await sees("twin", "99 101");
 
+// A call shows in the predicted rows while it has not even been sent.
+await sees("cheers", "0 0");
+await page.evaluate(() => {
+  window.sendCalls = world.holdCalls();
+});
+await press("cheer");
+await press("cheer");
+await sees("cheers", "0 2");
+await page.evaluate(() => sendCalls());
+await sees("cheers", "2 2");
+
 // One component's leaving does not take the query from another.
 await press("hide");
 await press("say");

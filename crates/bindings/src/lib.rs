@@ -19,6 +19,7 @@ use serde::Serialize;
 use crate::model::Model;
 use crate::names::TypeNames;
 pub use crate::packaged::use_package;
+pub use crate::typescript::predicted_files;
 
 /// The first line of each file of the C# client, as releases wrote it before those files had a header.
 const HEADERLESS: &str = include_str!("headerless.txt");

@@ -1,5 +1,6 @@
 //! Bindings for TypeScript and JavaScript. Everything keeps the name that the module gave it.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use reprise_types::Type;
 
 use crate::model::Model;
@@ -10,6 +11,32 @@ const KEYWORDS: &str = "arguments await break case catch class const continue de
     delete do else enum eval export extends false finally for function if implements import in \
     instanceof interface let new null package private protected public return static super switch \
     this throw true try typeof var void while with yield";
+
+/// The files that hold a module for clients. As text it needs no loader, in a page, a bundler or Node.
+pub fn predicted_files(module: &[u8]) -> [File; 2] {
+    const HEADER: &str = "// Written by `reprise generate`. Do not edit.";
+
+    let text = BASE64_STANDARD.encode(module);
+    let code = format!(
+        "{HEADER}\n\nconst TEXT = \"{text}\";\n\n\
+         export default function predicted() {{\n  \
+           const binary = atob(TEXT);\n  \
+           const bytes = new Uint8Array(binary.length);\n  \
+           for (let place = 0; place < bytes.length; place++) bytes[place] = binary.charCodeAt(place);\n  \
+           return bytes;\n\
+         }}\n"
+    );
+    let types = format!(
+        "{HEADER}\n\nimport type {{ PredictedReducers }} from \"./reprise.js\";\n\n\
+         /** The reducers that are marked `predict`. Give it to `World.connect` as the option `predict`. */\n\
+         declare const predicted: PredictedReducers;\n\
+         export default predicted;\n"
+    );
+    [
+        File::fixed("predicted.js", &code),
+        File::fixed("predicted.d.ts", &types),
+    ]
+}
 
 pub(crate) struct TypeScript;
 

@@ -6,6 +6,8 @@
 mod debian;
 mod lines;
 mod package;
+#[cfg(feature = "predicted")]
+pub mod predicted;
 mod system;
 mod toolchain;
 #[cfg(feature = "typescript")]
@@ -92,18 +94,29 @@ fn build_package(folder: &Path, profile: Profile) -> Result<Built> {
     if profile == Profile::Quick {
         package.output.set_extension("quick");
     }
-    let toolchain = Toolchain::find(&package.folder)?;
+    let mut built = compile(&package, profile, |_| ())?;
+    built.wasm = lines::strip_to_lines(&built.wasm, &package)?;
+    Ok(built)
+}
+
+/// Gives the module as the linker left it. `adjust` may add to Cargo's command.
+fn compile(
+    package: &Package,
+    profile: Profile,
+    adjust: impl FnOnce(&mut Command),
+) -> Result<Built> {
+    let mut command = build_command(&Toolchain::find(&package.folder)?, package, profile);
+    adjust(&mut command);
 
     // Cargo's own lock is released before we have read what it built.
     let _lock = system::lock(&package.output)?;
-    system::run(&mut build_command(&toolchain, &package, profile))
+    system::run(&mut command)
         .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
 
     let wasm = package.wasm_path();
-    let linked = fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))?;
     Ok(Built {
         inputs: read_inputs(&fs::read_to_string(wasm.with_extension("d")).unwrap_or_default()),
-        wasm: lines::strip_to_lines(&linked, &package)?,
+        wasm: fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))?,
     })
 }
 

@@ -21,6 +21,9 @@ pub(crate) struct Package {
     pub(crate) output: PathBuf,
     /// Folders outside the workspace that sources come from, each with a name to show instead.
     pub(crate) sources: Vec<(PathBuf, String)>,
+    /// What its `Cargo.toml` calls the SDK.
+    #[cfg(feature = "predicted")]
+    pub(crate) sdk_name: String,
     library: String,
     workspace: PathBuf,
     /// The folders of the SDK's crates, if it is named by a path.
@@ -50,6 +53,8 @@ struct Target {
 #[derive(Deserialize)]
 struct Dependency {
     name: String,
+    #[cfg(feature = "predicted")]
+    rename: Option<String>,
     path: Option<PathBuf>,
 }
 
@@ -77,8 +82,12 @@ impl Package {
             .filter_map(Dependency::source)
             .filter(|(path, _)| !path.starts_with(&metadata.workspace_root));
         let sdk = (member.dependencies.iter()).filter(|it| it.name == SDK);
+        #[cfg(feature = "predicted")]
+        let sdk_name = sdk.clone().find_map(|it| it.rename.clone());
         let sdk = sdk.filter_map(Dependency::source);
         Ok(Self {
+            #[cfg(feature = "predicted")]
+            sdk_name: sdk_name.unwrap_or_else(|| SDK.to_owned()),
             sdk: (sdk.flat_map(|(root, _)| SDK_FOLDERS.map(|it| root.join(it)))).collect(),
             workspace: metadata.workspace_root.clone(),
             sources: sources.collect(),

@@ -18,6 +18,7 @@ use crate::{Built, system};
 
 const ENGINE: &[u8] = include_bytes!("../../../sdk/typescript-module/engine/engine.wasm");
 const BUNDLER: &str = include_str!("../../../sdk/typescript-module/bundle.js");
+const PRUNER: &str = include_str!("../../../sdk/typescript-module/prune.js");
 /// The bundler's exit code when the project has no esbuild.
 const NOT_INSTALLED: i32 = 69;
 
@@ -51,6 +52,15 @@ pub(crate) fn build(folder: &Path) -> Result<Built> {
     })
 }
 
+/// The engine with only the project's predicted reducers, if it has any.
+#[cfg(feature = "predicted")]
+pub(crate) fn build_predicted(folder: &Path) -> Result<Option<Vec<u8>>> {
+    let bundled = bundle(folder, "predicted")?;
+    let script = bundled.path().join("out/script");
+    let script = script.exists().then(|| fs::read(script)).transpose()?;
+    Ok(script.map(|it| link(&[], &it)))
+}
+
 /// A project's tests, as files that `node --test` can run. They last until this is dropped.
 pub struct Tests {
     /// One for each `tests/**/*.test.ts`.
@@ -74,7 +84,12 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     for folder in ["src", "out"] {
         fs::create_dir(home.path().join(folder))?;
     }
-    for (path, text) in SDK.iter().chain(&[("bundle.mjs", BUNDLER)]) {
+    let tools = [
+        ("bundle.mjs", BUNDLER),
+        ("prune.js", PRUNER),
+        ("package.json", r#"{"type": "module"}"#),
+    ];
+    for (path, text) in SDK.iter().chain(&tools) {
         fs::write(home.path().join(path), text)?;
     }
 
@@ -94,7 +109,8 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     }
     ensure!(
         ended.status.success(),
-        "cannot build the {what} in {}:\n{}",
+        "cannot build the {} in {}:\n{}",
+        what.replace("predicted", "module for clients"),
         project.display(),
         String::from_utf8_lossy(&ended.stderr).trim_end()
     );

@@ -5,7 +5,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use reprise_bindings::{Audience, Language};
+use reprise_bindings::{Audience, File, Language};
+use reprise_builder::Profile;
 use reprise_sandbox::METERING_VERSION;
 use serde_json::json;
 
@@ -21,7 +22,7 @@ pub(crate) const USUAL_NAMESPACE: &str = "Bindings";
   reprise generate . --language csharp --out ../unity/Assets/Bindings --namespace MyGame
   reprise generate . --language rust --out ../bot/src")]
 pub(crate) struct Generate {
-    /// The module's folder, or a built `.wasm` file
+    /// The module's folder, or a built `.wasm` file. Predicted reducers are built only from a folder
     path: PathBuf,
     /// The game's language
     #[arg(long, short)]
@@ -71,29 +72,59 @@ impl Generate {
             false => Audience::Players,
         };
         let module = read_module(&self.path, output)?;
-        let files = write_bindings(&module, language, audience, self.use_package, &self.out)?;
+        let predicted = predicted_files(&self.path, &module, language, Profile::Release, output)?;
+        let files = write_bindings(
+            &module,
+            predicted,
+            language,
+            audience,
+            self.use_package,
+            &self.out,
+        )?;
         output.show(&json!({ "files": files }), || {
             format!("wrote the bindings to {}", self.out.display())
         })
     }
 }
 
+/// The module for clients, if `module` was built from the folder `source`, and predicts any reducer.
+pub(crate) fn predicted_files(
+    source: &Path,
+    module: &[u8],
+    language: Language<'_>,
+    profile: Profile,
+    output: Output,
+) -> Result<Vec<File>> {
+    if language != Language::TypeScript || !source.is_dir() {
+        return Ok(Vec::new());
+    }
+    let build = || reprise_builder::predicted::build(source, module, profile);
+    let built = output.during("building the predicted reducers", build)?;
+    Ok(Vec::from_iter(
+        built
+            .iter()
+            .flat_map(|it| reprise_bindings::predicted_files(it)),
+    ))
+}
+
 /// Returns the files. Those that are already right are left alone, so as to wake no file watcher.
 /// If one of them would replace a file of the user's own, none is written.
 pub(crate) fn write_bindings(
     module: &[u8],
+    predicted: Vec<File>,
     language: Language<'_>,
     audience: Audience,
     use_package: bool,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
     let module = crate::project::runtime()?.load(module, METERING_VERSION)?;
-    let write = |file: reprise_bindings::File| {
+    let write = |file: File| {
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)
     };
     let mut files =
         reprise_bindings::generate(module.schema(), module.vocabulary(), language, audience);
+    files.extend(predicted);
     if use_package {
         reprise_bindings::use_package(&mut files);
     }
@@ -101,7 +132,7 @@ pub(crate) fn write_bindings(
     files.into_iter().map(write).collect()
 }
 
-fn check_replaceable(file: &reprise_bindings::File, path: &Path) -> Result<()> {
+fn check_replaceable(file: &File, path: &Path) -> Result<()> {
     let existing = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         read => read.with_context(|| format!("cannot read {}", path.display()))?,

@@ -18,7 +18,7 @@ pub struct Haul {
 }
 
 /// Takes one ore. Calls run one at a time, so of all who reach for the last, one gets it.
-#[reducer]
+#[reducer(predict)]
 pub fn gather(tx: &mut Tx, vein: u64) -> Result<Haul> {
     let (here, rules) = (whereabouts(tx)?, Rules::current(tx));
     let mut vein = tx.vein().get(vein).ok_or("no such vein")?;
@@ -29,7 +29,8 @@ pub fn gather(tx: &mut Tx, vein: u64) -> Result<Haul> {
     vein.ore_left -= 1;
     vein.mined += 1;
     tx.vein().update(&vein)?;
-    if vein.ore_left == 0 {
+    // No player sees the timers or the ledger, so a prediction leaves them out.
+    if vein.ore_left == 0 && !tx.is_prediction() {
         let due = tx.time() + rules.respawn_after;
         tx.respawn().insert(Respawn { vein: vein.id, due })?;
     }
@@ -37,7 +38,9 @@ pub fn gather(tx: &mut Tx, vein: u64) -> Result<Haul> {
     let mut purse = Purse::of(tx, tx.caller());
     purse.ore += 1;
     tx.purse().update(&purse)?;
-    Ledger::record(tx, |ledger| ledger.ore_gathered += 1)?;
+    if !tx.is_prediction() {
+        Ledger::record(tx, |ledger| ledger.ore_gathered += 1)?;
+    }
 
     spend_stamina(tx, 1)?;
     Ok(Haul {

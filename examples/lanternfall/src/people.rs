@@ -5,7 +5,7 @@
 use reprise_module::prelude::*;
 
 /// Ties a player's identity, which is their own business, to the id that others know them by.
-#[table]
+#[table(visible = "identity = :caller")]
 #[derive(Clone, Debug, PartialEq)]
 pub struct Player {
     #[key]

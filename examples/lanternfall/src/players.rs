@@ -69,7 +69,7 @@ pub fn leave(tx: &mut Tx) {
 }
 
 /// Walks to a tile nearby.
-#[reducer]
+#[reducer(predict)]
 pub fn move_to(tx: &mut Tx, x: u32, y: u32) -> Result {
     let here = whereabouts(tx)?;
     let step = map::distance((here.x, here.y), (x, y));
@@ -81,7 +81,7 @@ pub fn move_to(tx: &mut Tx, x: u32, y: u32) -> Result {
 }
 
 /// Speaks to everyone who is watching the caller's chunk.
-#[reducer]
+#[reducer(predict)]
 pub fn say(tx: &mut Tx, text: String) -> Result {
     let here = whereabouts(tx)?;
     ensure!((1..=MAX_CHAT_BYTES).contains(&text.len()), "bad message");

@@ -1,7 +1,7 @@
 // The player's own character: where it is, what it watches, and what it does.
 //
-// A step shows at once and is sent behind those before it, so walking does not wait for replies, or
-// for a failover. If the world refuses one, the hero goes back to where the world says that it is.
+// The module's own reducers predict each step, so walking does not wait for replies, or for a failover.
+// The hero is wherever its predicted row is, and nothing here repeats a rule or undoes a step.
 
 import { CallError } from "./bindings/world.js";
 import { CHUNK_TILES, chunkOf, cornerOf, distance, MAX_MAP_CHUNKS, surroundings } from "./map.js";
@@ -25,8 +25,6 @@ export class Hero {
   name = "";
   /** Where it will be once every step that has been sent is taken. */
   tile;
-  /** How long the latest step waited for its reply. */
-  replyMs = 0;
   #world;
   #unansweredSteps = 0;
   #unansweredCrafts = 0;
@@ -61,10 +59,7 @@ export class Hero {
     world.tables.location.onDelete(({ id }) => {
       if (id === this.id && world.isLive) this.enter(this.name, id).catch(complain);
     });
-    // An administrator may move the hero too.
-    world.tables.location.onUpdate(({ id }) => {
-      if (id === this.id && this.#unansweredSteps === 0) this.#returnToWorld();
-    });
+    world.onPrediction(() => this.#follow());
   }
 
   /**
@@ -80,7 +75,7 @@ export class Hero {
       this.id = formerId;
     }
     await this.#look();
-    this.#returnToWorld();
+    this.#follow();
   }
 
   /** A query for each chunk, so that neighbours share them and crossing a border keeps two thirds. */
@@ -99,18 +94,15 @@ export class Hero {
       ];
     });
     const self = location.where((it) => it.id.eq(this.id));
-    return this.#world.setView([...nearby, self, own.vitals, own.purse, own.item, own.offer]);
+    const { rules, player, vitals, purse, item, offer } = own;
+    return this.#world.setView([...nearby, self, rules, player, vitals, purse, item, offer]);
   }
 
-  /** @param {Point} tile */
-  #moveTo(tile) {
-    const isNewChunk = chunkOf(tile) !== chunkOf(this.tile);
-    this.tile = { x: tile.x, y: tile.y };
+  #follow() {
+    const { x, y } = this.#world.tables.location.predicted.get(this.id) ?? this.tile;
+    const isNewChunk = chunkOf({ x, y }) !== chunkOf(this.tile);
+    this.tile = { x, y };
     if (isNewChunk) this.#look().catch(complain);
-  }
-
-  #returnToWorld() {
-    this.#moveTo(this.#world.tables.location.get(this.id) ?? this.tile);
   }
 
   /** @param {Point} direction */
@@ -119,16 +111,9 @@ export class Hero {
     const isOnMap = tile.x >= 0 && this.#world.tables.terrain.get(BigInt(chunkOf(tile)));
     if (!isOnMap || this.#unansweredSteps >= MAX_UNANSWERED_STEPS) return;
 
-    const [sentAt, verdict] = [performance.now(), this.#world.reducers.move_to.attempt(tile)];
     this.#unansweredSteps++;
-    this.#moveTo(tile);
-
-    const settled = await verdict;
+    await this.#world.reducers.move_to(tile).catch(complain);
     this.#unansweredSteps--;
-    this.replyMs = performance.now() - sentAt;
-    if (settled.outcome !== "committed") complain(settled.error);
-    else if (this.#unansweredSteps > 0) return;
-    this.#returnToWorld();
   }
 
   /** Takes ore from a vein, or from the nearest that has any. */
@@ -138,7 +123,7 @@ export class Hero {
   }
 
   #nearestVein() {
-    const veins = [...this.#world.tables.vein].filter((vein) => vein.ore_left > 0);
+    const veins = [...this.#world.tables.vein.predicted].filter((vein) => vein.ore_left > 0);
     return veins.sort((left, right) => distance(left, this.tile) - distance(right, this.tile))[0];
   }
 

@@ -6,10 +6,9 @@ const REFRESH_MS = 250;
 
 /**
  * @param {import("./bindings/world.js").World} world
- * @param {import("./hero.js").Hero} hero
  * @param {import("./chat.js").Chat} chat
  */
-export function showLink(world, hero, chat) {
+export function showLink(world, chat) {
   let lostAt = 0;
   world.onDisconnected(() => (lostAt ||= performance.now()));
   world.onUpdate(() => {
@@ -25,7 +24,11 @@ export function showLink(world, hero, chat) {
     element("lamp").classList.toggle("live", world.isLive);
     element("node").textContent = host(world) ?? "Looking for a node…";
     const figures = [`${world.tables.location.size} nearby`, `position ${world.position}`];
-    if (hero.replyMs) figures.push(`${Math.round(hero.replyMs)} ms`);
+    const { calls = 0, predicted = 0 } = world.prediction ?? {};
+    figures.push(
+      `${Math.round(world.clock.roundTripMs ?? 0)} ms`,
+      `${predicted} of ${calls} predicted`,
+    );
     element("figures").textContent = figures.join(" · ");
   }
   refresh();

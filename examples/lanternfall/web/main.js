@@ -2,6 +2,7 @@
 //
 // Once the player is in, nothing here retries, reconnects or reloads. When a node fails, the client does all of that.
 
+import predicted from "./bindings/predicted.js";
 import { RepriseError, World } from "./bindings/world.js";
 import { Chat, WANDERER } from "./chat.js";
 import { takeControls } from "./controls.js";
@@ -28,7 +29,12 @@ async function connect() {
   for (;;) {
     const token = saved.getItem("token") ?? undefined;
     try {
-      const world = await World.connect({ ...options, token });
+      const world = await World.connect({
+        ...options,
+        token,
+        predict: predicted,
+        timestamps: true,
+      });
       clearTimeout(timer);
       notify("");
       return world;
@@ -85,7 +91,7 @@ async function play() {
   saved.setItem("name", hero.name);
   saved.setItem("id", String(hero.id));
 
-  showLink(world, hero, chat);
+  showLink(world, chat);
   showPanels(world, hero);
   showMarket(world);
   takeControls(hero, scene);

@@ -1,4 +1,4 @@
-// The purse and the pack. Each is drawn from the cache, and keeps no state of the game's.
+// The purse and the pack. Each is drawn from the cache and its predicted rows, and keeps no state of the game's.
 
 import { PACK_ITEMS } from "./hero.js";
 import { complain, element, field, make, toast } from "./page.js";
@@ -19,14 +19,18 @@ export function showPanels(world, hero) {
     const [own, here] = [purse.get(world.identity), location.get(hero.id)];
     element("who").textContent = avatar.get(hero.id)?.name ?? hero.name;
     element("gold").textContent = String(own?.gold ?? 0);
-    element("ore").textContent = String(own?.ore ?? 0);
+    element("ore").textContent = String(purse.predicted.get(world.identity)?.ore ?? 0);
     element("place").textContent = here ? `${here.x}, ${here.y}` : "";
-    element("stamina").setAttribute("value", String(vitals.get(world.identity)?.stamina ?? 0));
+    element("stamina").setAttribute(
+      "value",
+      String(vitals.predicted.get(world.identity)?.stamina ?? 0),
+    );
     element("load").textContent = `${world.tables.item.size} of ${PACK_ITEMS}`;
     showList("pack", packEntries(world));
   }
   refresh();
   world.onUpdate(refresh);
+  world.onPrediction(refresh);
 
   purse.onUpdate(({ gold }, before) => {
     if (gold > before.gold) toast(`you have received ${gold - before.gold} gold`);

@@ -1,5 +1,6 @@
 // Draws the world around the hero, each frame, straight from the cache.
 
+import { Interpolator } from "./bindings/world.js";
 import { CHUNK_TILES, cornerOf, distance } from "./map.js";
 import { element } from "./page.js";
 import * as paint from "./paint.js";
@@ -8,8 +9,10 @@ import * as paint from "./paint.js";
 
 /** The longer side of the window, which the nine chunks in view always fill. */
 const TILES_ACROSS = 2 * CHUNK_TILES;
-/** How long a figure takes to cover most of the way to where it really is. */
-const [OWN_GLIDE_MS, OTHERS_GLIDE_MS] = [90, 420];
+/** How long the hero takes to cover most of the way to where it really is. */
+const OWN_GLIDE_MS = 90;
+/** How long another's step takes at most. They are drawn that far in the past, and a little more for the network. */
+const [STEP_MS, DELAY_MS] = [250, 300];
 /** Others show their names when they are close, but not so close as to cover the hero's. */
 const NAME_TILES = { from: 1.3, to: 4 };
 
@@ -25,6 +28,8 @@ export class Scene {
   #drawnAt = 0;
   /** @type {Map<bigint, Point>} Where each player is drawn. */
   #figures = new Map();
+  /** @type {Map<bigint, Interpolator<Point>>} Where each has lately been. */
+  #trails = new Map();
   /** @type {WeakMap<object, HTMLCanvasElement>} Rows never change, so each is painted once. */
   #grounds = new WeakMap();
 
@@ -38,7 +43,17 @@ export class Scene {
     this.#hero = hero;
     this.#chat = chat;
     this.#camera = { ...hero.tile };
-    world.tables.location.onDelete(({ id }) => this.#figures.delete(id));
+
+    const { location } = world.tables;
+    const note = (/** @type {import("./bindings/world.js").Location} */ row) => {
+      const trail = this.#trails.get(row.id) ?? new Interpolator(STEP_MS);
+      trail.push(world.clock.updatedAt, row);
+      this.#trails.set(row.id, trail);
+    };
+    for (const row of location) note(row);
+    location.onInsert(note);
+    location.onUpdate(note);
+    location.onDelete(({ id }) => [this.#figures, this.#trails].map((it) => it.delete(id)));
     requestAnimationFrame((now) => this.#draw(now));
   }
 
@@ -66,7 +81,7 @@ export class Scene {
     this.#drawnAt = now;
     this.#aim();
 
-    const [context, { vein }] = [this.#context, this.#world.tables];
+    const [context, vein] = [this.#context, this.#world.tables.vein.predicted];
     const figures = [...this.#figures].sort(([, left], [, right]) => left.y - right.y);
     this.#drawGround();
     for (const it of vein) paint.veinLight(context, it, now);
@@ -82,10 +97,10 @@ export class Scene {
   /** @param {number} elapsedMs */
   #glide(elapsedMs) {
     approach(this.#camera, this.#hero.tile, elapsedMs / OWN_GLIDE_MS);
-    for (const { id, x, y } of this.#world.tables.location) {
-      const at = id === this.#hero.id ? this.#camera : (this.#figures.get(id) ?? { x, y });
-      if (at !== this.#camera) approach(at, { x, y }, elapsedMs / OTHERS_GLIDE_MS);
-      this.#figures.set(id, at);
+    const time = this.#world.clock.renderTime(DELAY_MS);
+    for (const [id, trail] of this.#trails) {
+      const blend = trail.at(time);
+      if (blend) this.#figures.set(id, id === this.#hero.id ? this.#camera : between(blend));
     }
   }
 
@@ -135,4 +150,9 @@ function approach(point, goal, time) {
   const share = 1 - Math.exp(-time);
   point.x += (goal.x - point.x) * share;
   point.y += (goal.y - point.y) * share;
+}
+
+/** @param {{ from: Point, to: Point, fraction: number }} blend */
+function between({ from, to, fraction }) {
+  return { x: from.x + (to.x - from.x) * fraction, y: from.y + (to.y - from.y) * fraction };
 }

@@ -64,6 +64,8 @@ pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `invariant` | A checker asks whether the game's rules still hold |
 ///
 /// With `budget_us = 5000` it may do about 5 ms of work, instead of about 1.
+///
+/// With `predict`, clients are given its code and all that it uses, so that they can show its effects at once.
 #[proc_macro_attribute]
 pub fn reducer(options: TokenStream, item: TokenStream) -> TokenStream {
     reducer::expand(options.into(), parse_macro_input!(item)).into()
@@ -84,6 +86,8 @@ pub fn migration(options: TokenStream, item: TokenStream) -> TokenStream {
 
 /// Lets a `static` have any expression as its value. That is computed when the module is loaded, and costs
 /// calls nothing. It may use other such statics, but no table.
+///
+/// Clients get it only if a predicted reducer uses it. With `#[precomputed(predict)]`, they too compute it just once.
 #[proc_macro_attribute]
 pub fn precomputed(options: TokenStream, item: TokenStream) -> TokenStream {
     precomputed::expand(&options.into(), &parse_macro_input!(item)).into()
@@ -117,6 +121,15 @@ pub fn derive_refusal(item: TokenStream) -> TokenStream {
 /// Where the code that we write for a module finds what it needs.
 fn internal() -> syn::Path {
     parse_quote!(::reprise_module::internal)
+}
+
+/// The macro that keeps a registration out of the module for clients, or lets it in.
+fn presence(is_predicted: bool) -> proc_macro2::TokenStream {
+    let internal = internal();
+    match is_predicted {
+        true => quote::quote! { #internal::predicted },
+        false => quote::quote! { #internal::in_world },
+    }
 }
 
 /// The name that a schema gives to an identifier: `r#move` is `move`.

@@ -42,7 +42,7 @@ fn declare(options: TokenStream, item: &ItemFn) -> Result<TokenStream> {
                 reads: &[#(#reads),*],
                 run: |_, __row| __sdk::Returns::packed(#new::into_row(#function(__sdk::unpack(__row)))),
             };
-            __sdk::inventory::submit!(__sdk::Declaration::Reducer(&DECLARATION));
+            __sdk::in_world! { __sdk::inventory::submit!(__sdk::Declaration::Reducer(&DECLARATION)); }
         };
     })
 }

@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::quote;
 use syn::{Error, ItemStatic, StaticMutability};
 
-use crate::internal;
+use crate::{internal, presence};
 
 pub(crate) fn expand(options: &TokenStream, item: &ItemStatic) -> TokenStream {
     let ItemStatic {
@@ -16,16 +16,18 @@ pub(crate) fn expand(options: &TokenStream, item: &ItemStatic) -> TokenStream {
         mutability,
         ..
     } = item;
-    if !options.is_empty() || !matches!(mutability, StaticMutability::None) {
-        let message = "`#[precomputed]` has no options, and takes a `static` that is not `mut`";
+    let is_predicted = options.to_string() == "predict";
+    if !(options.is_empty() || is_predicted) || !matches!(mutability, StaticMutability::None) {
+        let message =
+            "`#[precomputed]` has no option but `predict`, and takes a `static` that is not `mut`";
         return Error::new(ident.span(), message).into_compile_error();
     }
-    let internal = internal();
+    let (internal, presence) = (internal(), presence(is_predicted));
     quote! {
         #(#attrs)*
         #vis static #ident: ::std::sync::LazyLock<#ty> = ::std::sync::LazyLock::new(|| #expr);
-        #internal::inventory::submit!(#internal::Declaration::Precomputed(|| {
+        #presence! { #internal::inventory::submit!(#internal::Declaration::Precomputed(|| {
             ::std::sync::LazyLock::force(&#ident);
-        }));
+        })); }
     }
 }

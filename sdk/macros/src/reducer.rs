@@ -27,6 +27,7 @@ const TRIGGERS: [(&str, &str); 11] = [
 struct Options {
     trigger: Option<&'static str>,
     budget_us: Option<Expr>,
+    is_predicted: bool,
 }
 
 struct Parameter<'a> {
@@ -40,7 +41,11 @@ pub(crate) fn expand(options: TokenStream, function: ItemFn) -> TokenStream {
 }
 
 fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
-    let Options { trigger, budget_us } = parse_options(options)?;
+    let Options {
+        trigger,
+        budget_us,
+        is_predicted,
+    } = parse_options(options)?;
     let trigger = trigger.unwrap_or("Anyone");
     let parameters = parameters(signature)?;
 
@@ -77,6 +82,7 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
     let types = parameters.iter().map(|parameter| parameter.ty);
     let budget_us = budget_us.map_or(quote! { None }, |budget| quote! { Some(#budget) });
     let (function, name) = (&signature.ident, plain_name(&signature.ident));
+    let presence = crate::presence(is_predicted);
     let (internal, trigger) = (internal(), format_ident!("{trigger}"));
 
     Ok(quote! {
@@ -94,7 +100,7 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
                     #returns::packed(#function(__tx, #(__sdk::unpack::<#types>(__arguments)),*))
                 },
             };
-            __sdk::inventory::submit!(__sdk::Declaration::Reducer(&DECLARATION));
+            #presence! { __sdk::inventory::submit!(__sdk::Declaration::Reducer(&DECLARATION)); }
         };
     })
 }
@@ -106,17 +112,26 @@ fn parse_options(tokens: TokenStream) -> Result<Options> {
             options.budget_us = Some(option.value()?.parse()?);
             return Ok(());
         }
+        if option.path.is_ident("predict") {
+            options.is_predicted = true;
+            return Ok(());
+        }
         let Some((_, trigger)) = TRIGGERS.iter().find(|(word, _)| option.path.is_ident(word))
         else {
             let words = TRIGGERS.map(|(word, _)| word).join("`, `");
-            return Err(option.error(format!("expected `{words}` or `budget_us = ..`")));
+            return Err(option.error(format!("expected `{words}`, `predict` or `budget_us = ..`")));
         };
         match options.trigger.replace(trigger) {
             None => Ok(()),
             Some(_) => Err(option.error("a reducer has only one trigger")),
         }
     });
-    parser.parse2(tokens).map(|()| options)
+    parser.parse2(tokens.clone())?;
+    if options.is_predicted && options.trigger.is_some_and(|it| it != "Owner") {
+        let message = "only a reducer that clients call can be predicted";
+        return Err(Error::new_spanned(tokens, message));
+    }
+    Ok(options)
 }
 
 /// The parameters that follow the transaction.

@@ -24,11 +24,11 @@ pub(crate) fn derive(item: &ItemEnum) -> TokenStream {
                     match &refusal { #(#arms),* }
                 }
             }
-            __types::inventory::submit!(__types::Declaration::Errors(
+            __types::in_world! { __types::inventory::submit!(__types::Declaration::Errors(
                 #name,
                 &[#(#names),*],
                 || ::std::vec![#(__types::Field::new(#names, #types)),*],
-            ));
+            )); }
         };
     }
 }

@@ -30,6 +30,7 @@ mod host;
 mod index;
 mod key;
 mod outside;
+mod predicting;
 mod refusal;
 mod resources;
 mod rows;
@@ -74,5 +75,7 @@ pub mod internal {
 
     pub use crate::Error;
     pub use crate::declarations::*;
+    pub use crate::predicting::IS_PREDICTING;
     pub use crate::refusal::refusal;
+    pub use crate::{__in_world as in_world, __predicted as predicted};
 }

@@ -70,6 +70,13 @@ impl Tx {
         &mut **self.rng.get_or_insert_with(start)
     }
 
+    /// Whether this is a client's prediction, and not the call itself. A predicted reducer can then skip what
+    /// players do not see, such as a private ledger. It is a constant, so it costs a world nothing.
+    #[inline]
+    pub fn is_prediction(&self) -> bool {
+        crate::predicting::IS_PREDICTING
+    }
+
     /// Sends an event to those watching, if the transaction commits.
     pub fn emit<E: Event>(&self, event: &E) {
         host::emit(E::declaration(), &host::packed(event));

@@ -20,6 +20,7 @@ export type { Bounds, Index, Rows } from "./ranges.js";
 export {
   type Account,
   invariant,
+  isPrediction,
   migration,
   onConnect,
   onDisconnect,

@@ -63,6 +63,8 @@ export interface ReducerOptions<A extends Fields, Result> extends Budget {
   returns?: Type<Result>;
   /** Whether only the holder of the admin token may call it. */
   owner?: boolean;
+  /** Whether clients are given its code and all that it uses, so that they can show its effects at once. */
+  predict?: boolean;
   run(tx: Tx, args: Values<A>): [Result] extends [void] ? Ignored : NoInfer<Result>;
 }
 
@@ -77,10 +79,28 @@ type Hook = (run: (tx: Tx) => Ignored, options?: Budget) => Reducer;
 export function reducer<A extends Fields = Record<never, never>, Result = void>(
   options: ReducerOptions<A, Result>,
 ): Reducer<keyof A extends never ? void : Values<A>, Result> {
-  checkDeclaration("a reducer", options, ["args", "returns", "owner", "budgetUs", "run"]);
-  const { args = {}, returns = t.unit, owner, budgetUs, run } = options;
+  checkDeclaration("a reducer", options, [
+    "args",
+    "returns",
+    "owner",
+    "predict",
+    "budgetUs",
+    "run",
+  ]);
+  const { args = {}, returns = t.unit, owner, predict = false, budgetUs, run } = options;
+  if (typeof predict !== "boolean") throw new TypeError("`predict` is `true` or `false`");
   if (!(returns instanceof Type)) throw new TypeError("`returns` needs a type, such as `t.u32`");
-  return declare(owner ? "owner" : "anyone", run, { args: t.struct(args), returns, budgetUs });
+  return declare(owner ? "owner" : "anyone", run, {
+    args: t.struct(args),
+    returns,
+    budgetUs,
+    predict,
+  });
+}
+
+/** Whether this is a client's prediction, and not the call itself. A reducer can then skip what players do not see. */
+export function isPrediction(): boolean {
+  return registry.isPredicting;
 }
 
 function hook(trigger: ReducerDeclaration["trigger"]): Hook {
@@ -229,7 +249,7 @@ export function declare<Args, Result>(
   rest: Partial<ReducerDeclaration>,
 ): Reducer<Args, Result> {
   checkFunction(run);
-  const { args = t.unit, returns = t.unit, budgetUs, table, consumes = [] } = rest;
+  const { args = t.unit, returns = t.unit, budgetUs, table, consumes = [], predict = false } = rest;
   if (budgetUs !== undefined && budgetUs !== budgetUs >>> 0) {
     throw new RangeError("`budgetUs` must be a whole number of microseconds");
   }
@@ -241,6 +261,7 @@ export function declare<Args, Result>(
     budgetUs,
     table,
     consumes,
+    predict,
     origin: new Error(),
   };
   const declared = { declaration, run: run as Reducer<Args, Result>["run"] };

@@ -43,6 +43,7 @@ export interface ReducerDeclaration {
   table: TableDeclaration | undefined;
   /** The old columns that a migration carries into its new row, so that dropping them destroys nothing. */
   consumes: readonly string[];
+  predict: boolean;
   /** It was made where the reducer was, so that a problem that is found later can name that line. */
   origin: Error;
 }
@@ -60,6 +61,8 @@ export const registry = {
   sentTypes: [] as Type[],
   /** Whether the whole script has been loaded. */
   isClosed: false,
+  /** Whether this is the module for clients. */
+  isPredicting: false,
 };
 
 /** Throws unless a declaration may be made now, and has only options that exist. */

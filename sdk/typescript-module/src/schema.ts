@@ -125,7 +125,8 @@ function writeFields(out: Writer, fields: [string, Type][]): void {
 
 function writeTable(out: Writer, table: TableDeclaration, reducers: NamedReducer[]): void {
   out.text(table.name);
-  if (table.due < 0) out.number(table.indexes.length > 0 ? TABLE_KINDS.rows : TABLE_KINDS.events);
+  if (table.due < 0 || registry.isPredicting)
+    out.number(table.indexes.length > 0 ? TABLE_KINDS.rows : TABLE_KINDS.events);
   else writeTimers(out, table, reducers);
 
   if (typeof table.readers === "string") {

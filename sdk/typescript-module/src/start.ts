@@ -22,6 +22,13 @@ export function start(exports: Record<string, unknown>): void {
   engine.setDescription(describe(declarations, reducers));
 }
 
+/** Starts the module for clients. It may have other reducers too, which the predicted ones run. */
+export function startPredicting(predicted: Record<string, unknown>): void {
+  registry.isPredicting = true;
+  registry.reducers = registry.reducers.filter((it) => Object.values(predicted).includes(it));
+  start(predicted);
+}
+
 function nameReducer(
   reducer: Declared<ReducerDeclaration>,
   exports: Record<string, unknown>,

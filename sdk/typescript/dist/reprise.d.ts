@@ -86,6 +86,14 @@ export declare class CallError extends RepriseError {
 	readonly outcome: "failed" | "refused" | "unknown";
 	constructor(outcome: CallError["outcome"], error: RepriseError);
 }
+/** Removes the callback that it came from. */
+export type Unsubscribe = () => void;
+declare class Signal<Arguments extends unknown[]> {
+	#private;
+	add(callback: (...values: Arguments) => void): Unsubscribe;
+	/** What a callback throws is thrown again later, as from any event handler. */
+	emit(...values: Arguments): void;
+}
 declare const SCALARS: readonly [
 	"bool",
 	"u8",
@@ -135,7 +143,11 @@ export interface TableSchema {
 	name: string;
 	kind: "rows" | "events" | "timers";
 	visibility: "private" | "public" | "rule";
+	/** The condition under which a player sees a row, if there is one. */
+	rule?: string | undefined;
 	columns: Field[];
+	/** The column that the world numbers, if any. */
+	autoColumn?: string | undefined;
 	/** The primary key first. Events have none. */
 	indexes: {
 		name: string;
@@ -148,6 +160,8 @@ export interface ReducerSchema {
 	trigger: (typeof TRIGGERS)[number];
 	parameters: Field[];
 	returns: Type;
+	/** The work that it may do, unless that is the usual. */
+	budgetUs?: number | undefined;
 }
 export interface Schema {
 	tables: TableSchema[];
@@ -155,50 +169,6 @@ export interface Schema {
 }
 /** The text by which bindings name a type, such as `list<{x: u32, y: u32}>`. */
 export declare function describe(type: Type): string;
-/** Stands for the identity of whoever is asking. */
-export declare const CALLER: unique symbol;
-type Constant<T> = T extends {
-	tag: infer Tag;
-} ? Tag : T extends string ? T | typeof CALLER : T extends bigint ? bigint | number : T extends boolean | number | Uint8Array ? T : never;
-type ConstantOrNull<T> = Constant<T> | Extract<T, null>;
-type Operator = "AND" | "OR";
-/** Something that is true of some rows. */
-export declare class Condition {
-	#private;
-	/** Takes the name that the query gives the row's table. */
-	readonly sql: (alias: string) => string;
-	constructor(sql: (alias: string) => string, operator?: Operator);
-	/** Throws `bad_arguments` for anything but a condition, such as the result of `===`. */
-	static check(value: unknown): Condition;
-	and(other: Condition): Condition;
-	or(other: Condition): Condition;
-	not(): Condition;
-}
-export declare class Column<T> {
-	#private;
-	readonly name: string;
-	/** The type is unknown if the world has no such column. */
-	constructor(name: string, type: Type | undefined);
-	/** With `null`, it is `isNull`. */
-	eq: (value: ConstantOrNull<T>) => Condition;
-	/** With `null`, it keeps the rows that have a value. */
-	ne: (value: ConstantOrNull<T>) => Condition;
-	lt: (value: Constant<T>) => Condition;
-	le: (value: Constant<T>) => Condition;
-	gt: (value: Constant<T>) => Condition;
-	ge: (value: Constant<T>) => Condition;
-	isNull: () => Condition;
-	/** Whether it equals one of these. With none, it holds for no row. */
-	in: (values: readonly ConstantOrNull<T>[]) => Condition;
-}
-/** Removes the callback that it came from. */
-export type Unsubscribe = () => void;
-declare class Signal<Arguments extends unknown[]> {
-	#private;
-	add(callback: (...values: Arguments) => void): Unsubscribe;
-	/** What a callback throws is thrown again later, as from any event handler. */
-	emit(...values: Arguments): void;
-}
 type Narrower = (value: unknown) => unknown;
 /** A row, a struct, or a call's arguments. */
 export type Fields = Record<string, unknown>;
@@ -230,7 +200,9 @@ declare class RowSet {
 	readonly happened: Signal<[
 		event: Fields
 	]>;
-	constructor(name: string);
+	constructor(name: string, predict?: (rows: RowSet) => RowSet);
+	/** The same rows, as the client's unsettled calls are expected to leave them. */
+	get predicted(): RowSet;
 	/** What the rows follow, if the world has such a table or the view has such a query. */
 	get schema(): TableSchema | undefined;
 	set schema(schema: TableSchema | undefined);
@@ -254,40 +226,8 @@ export interface Rows<Row = Fields> {
 	columns: Field[];
 	rows: Row[];
 }
-export type Columns<Row> = {
-	readonly [Name in keyof Row]: Column<Row[Name]>;
-};
-interface Parts {
-	conditions: Condition[];
-	join?: {
-		table: string;
-		on: string;
-		conditions: Condition[];
-	};
-	order: string[];
-	limit?: number;
-}
-/** Whole rows of one table. A query never changes: each method returns another. */
-export declare class Query<Row> {
-	#private;
-	readonly table: string;
-	constructor(rows: RowSet, parts?: Parts);
-	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
-	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Rows>): Promise<Row[]>;
-	/** Keeps the rows for which a condition holds. */
-	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
-	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
-	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
-		Column<T>,
-		Column<T>
-	]): Query<Row>;
-	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
-	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
-	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
-	limit(rows: number): Query<Row>;
-	/** The SQL. */
-	toString(): string;
-}
+/** What `reprise generate` writes as the default export of `predicted.js`. */
+export type PredictedReducers = () => Uint8Array<ArrayBuffer>;
 /** The view has moved, and every row's callback has been called. */
 export interface Update {
 	position: number;
@@ -335,6 +275,8 @@ export interface Options {
 	 * interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
 	 */
 	timestamps?: boolean;
+	/** The default export of the bindings' `predicted.js`. Each table's `predicted` then shows a call's effects at once. */
+	predict?: PredictedReducers | undefined;
 	/** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
 	view?: {
 		toString(): string;
@@ -348,6 +290,87 @@ export interface Options {
 	/** For where there is no global one, as before Node 22: pass the `ws` package's. */
 	WebSocket?: SocketClass;
 }
+/** How prediction has gone. A call counts by its first prediction. */
+export interface PredictionReport {
+	/** All the calls that the client has made, of any reducer. */
+	readonly calls: number;
+	/** Those whose outcome it predicted, which may be a failure. */
+	readonly predicted: number;
+	/** Why it did not predict the others, such as "gather: read `vein` outside the view", and how often. */
+	readonly unpredicted: ReadonlyMap<string, number>;
+	/** The rows that are in the layer now. */
+	readonly rows: number;
+}
+/** Stands for the identity of whoever is asking. */
+export declare const CALLER: unique symbol;
+type Constant<T> = T extends {
+	tag: infer Tag;
+} ? Tag : T extends string ? T | typeof CALLER : T extends bigint ? bigint | number : T extends boolean | number | Uint8Array ? T : never;
+type ConstantOrNull<T> = Constant<T> | Extract<T, null>;
+type Operator = "AND" | "OR";
+/** Something that is true of some rows. */
+export declare class Condition {
+	#private;
+	/** Takes the name that the query gives the row's table. */
+	readonly sql: (alias: string) => string;
+	constructor(sql: (alias: string) => string, operator?: Operator);
+	/** Throws `bad_arguments` for anything but a condition, such as the result of `===`. */
+	static check(value: unknown): Condition;
+	and(other: Condition): Condition;
+	or(other: Condition): Condition;
+	not(): Condition;
+}
+export declare class Column<T> {
+	#private;
+	readonly name: string;
+	/** The type is unknown if the world has no such column. */
+	constructor(name: string, type: Type | undefined);
+	/** With `null`, it is `isNull`. */
+	eq: (value: ConstantOrNull<T>) => Condition;
+	/** With `null`, it keeps the rows that have a value. */
+	ne: (value: ConstantOrNull<T>) => Condition;
+	lt: (value: Constant<T>) => Condition;
+	le: (value: Constant<T>) => Condition;
+	gt: (value: Constant<T>) => Condition;
+	ge: (value: Constant<T>) => Condition;
+	isNull: () => Condition;
+	/** Whether it equals one of these. With none, it holds for no row. */
+	in: (values: readonly ConstantOrNull<T>[]) => Condition;
+}
+export type Columns<Row> = {
+	readonly [Name in keyof Row]: Column<Row[Name]>;
+};
+interface Parts {
+	conditions: Condition[];
+	join?: {
+		table: string;
+		on: string;
+		conditions: Condition[];
+	};
+	order: string[];
+	limit?: number;
+}
+/** Whole rows of one table. A query never changes: each method returns another. */
+export declare class Query<Row> {
+	#private;
+	readonly table: string;
+	constructor(rows: RowSet, parts?: Parts);
+	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
+	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Rows>): Promise<Row[]>;
+	/** Keeps the rows for which a condition holds. */
+	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
+	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
+	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
+		Column<T>,
+		Column<T>
+	]): Query<Row>;
+	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
+	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
+	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
+	limit(rows: number): Query<Row>;
+	/** The SQL. */
+	toString(): string;
+}
 /**
  * The rows of one table that are in the view. A change replaces a row, so the objects never change.
  * Callbacks come once the whole update that brought the change is in the cache.
@@ -357,6 +380,11 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	constructor(rows: RowSet);
 	/** The columns and the key that the rows have now, once the client knows them. */
 	get schema(): TableSchema | undefined;
+	/**
+	 * These rows as the client's unsettled calls are expected to leave them, with callbacks of their own.
+	 * Without the option `predict`, they are the same rows.
+	 */
+	get predicted(): this;
 	get size(): number;
 	/** For the result of a query that has `EVERY`, the position at which its rows were last known to be so. */
 	get sampledAt(): number | undefined;
@@ -374,7 +402,9 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	onDelete(callback: (row: Row) => void): Unsubscribe;
 }
 /** The rows of one live query. They are read as a table's are. */
-export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema" | "size" | "sampledAt" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "schema" | "size" | "sampledAt" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete"> & {
+	readonly predicted: LiveResult<Row>;
+};
 /** A stream of events, which are not kept. */
 export declare class Events<Row = Fields> extends Query<Row> {
 	#private;
@@ -417,6 +447,8 @@ export declare class Client {
 	get isLive(): boolean;
 	/** The round trip to the node, and the world's clock as far as the client can tell. */
 	get clock(): WorldClock;
+	/** How many calls have been predicted, and why the others were not, if the option `predict` was given. */
+	get prediction(): PredictionReport | undefined;
 	/** The world's tables and reducers as they are now, which may be more than the bindings know. */
 	get schema(): Schema;
 	/** Adds live queries to the view. When this is done, their rows are in the cache. */
@@ -452,6 +484,8 @@ export declare class Client {
 	onWaiting(callback: (reason: RepriseError, retryInMs: number) => void): Unsubscribe;
 	/** The view has moved, and every row's callback has been called. */
 	onUpdate(callback: (update: Update) => void): Unsubscribe;
+	/** Predicted rows have changed, and every one's callback has been called. Without `predict`, it is `onUpdate`. */
+	onPrediction(callback: () => void): Unsubscribe;
 	/**
 	 * The view could not be restored, as when a publish has dropped its table. It is now empty.
 	 * If the reason is transient and the client goes on, it comes back once a node can load it.

@@ -21,7 +21,7 @@ export function useWorld<World extends Client>(
   options: Options,
 ): Connection<World> {
   const [playerChanges, setPlayerChanges] = useState(0);
-  const key = JSON.stringify([options, playerChanges]);
+  const key = JSON.stringify([options, playerChanges, options.predict !== undefined]);
   const currentSignIn = useRef<SignIn>(undefined);
   const isNextMinted = useRef(false);
   const [latest, setLatest] = useState<{ key: string; connection: Connection<World> }>();

@@ -24,6 +24,11 @@ export function snapshotOf(world: Client, sql: string): LiveRows<unknown> {
   return stores.get(world)?.get(sql)?.snapshot ?? LOADING;
 }
 
+/** The same, with the rows as the client's unsettled calls are expected to leave them. */
+export function predictionOf(world: Client, sql: string): LiveRows<unknown> {
+  return stores.get(world)?.get(sql)?.prediction() ?? LOADING;
+}
+
 /** Keeps a query in the view, and calls back once for each update that changes its snapshot. */
 export function watch(world: Client, sql: string, listener: () => void): Unsubscribe {
   const shared = stores.get(world) ?? new Map<string, QueryStore>();
@@ -45,6 +50,8 @@ class QueryStore {
   snapshot: LiveRows<unknown> = LOADING;
   readonly listeners = new Set<() => void>();
   readonly close: () => void;
+  /** It costs nothing until it is first called. */
+  readonly prediction: () => LiveRows<unknown>;
 
   constructor(world: Client, sql: string) {
     const result = world.result(sql);
@@ -94,6 +101,30 @@ class QueryStore {
       world.onClosed((reason) => reason && show(reason)),
       world.onClosed(stopAsking),
     ];
+    let predicted: LiveRows<unknown> | undefined;
+    let hasPredictionChanged = false;
+    const followPrediction = (): LiveRows<unknown> => {
+      const rows = result.predicted;
+      const touch = (): void => {
+        hasPredictionChanged = true;
+      };
+      const shown = (): void => {
+        if (!hasPredictionChanged) return;
+        [hasPredictionChanged, predicted] = [false, { ...this.snapshot, rows: [...rows] }];
+        for (const listener of this.listeners) listener();
+      };
+      callbacks.push(rows.onInsert(touch), rows.onUpdate(touch), rows.onDelete(touch));
+      callbacks.push(world.onPrediction(shown));
+      return { ...this.snapshot, rows: [...rows] };
+    };
+    this.prediction = () => {
+      const { isLoading, error } = this.snapshot;
+      if (isLoading) return LOADING;
+      predicted ??= followPrediction();
+      if (predicted.error !== error) predicted = { ...predicted, error };
+      return predicted;
+    };
+
     load();
     this.close = () => {
       stopAsking();

@@ -6,7 +6,7 @@
 
 import { malformed } from "./errors.js";
 import { namesIn } from "./names.js";
-import { RowSet } from "./rows.js";
+import { announce, type Note, RowSet } from "./rows.js";
 import { Reader, Writer } from "./wire/bytes.js";
 import type { Narrower } from "./wire/evolution.js";
 import type { ColumnSource } from "./wire/messages.js";
@@ -15,6 +15,7 @@ import { type Field, readFields, type Schema, type TableSchema, type Type } from
 import {
   type Fields,
   isSame,
+  keyText,
   pack,
   packKey,
   setField,
@@ -38,13 +39,17 @@ interface Source {
   result?: RowSet | undefined;
 }
 
-/** One row's net change, or an event. */
-interface Note {
-  shown: RowSet;
-  /** Events have none. */
-  key?: string;
-  before?: Fields | undefined;
-  after?: Fields | undefined;
+export type CachedQuery = Readonly<Pick<Source, "table" | "rows" | "sql">>;
+
+/** The layer of predicted rows, as the cache knows it. */
+export interface CacheObserver {
+  rowChanged(
+    rows: RowSet,
+    key: string,
+    before: Fields | undefined,
+    after: Fields | undefined,
+  ): void;
+  predictedRows(rows: RowSet): RowSet;
 }
 
 /** A query to start, and the table that the node says it reads. */
@@ -64,6 +69,7 @@ const UNDESCRIBED: TableSchema = {
 };
 
 export class Cache {
+  observer: CacheObserver | undefined;
   #schema: Schema = { tables: [], reducers: [] };
   readonly #tables = new Map<string, RowSet>();
   /** The results that the game has asked for, by their queries. */
@@ -83,9 +89,19 @@ export class Cache {
 
   /** The rows of a table, whether or not it exists yet. */
   table(name: string): RowSet {
-    const table = this.#tables.get(name) ?? this.#followSchema(new RowSet(name));
+    const table = this.#tables.get(name) ?? this.#followSchema(this.#newRows(name));
     this.#tables.set(name, table);
     return table;
+  }
+
+  #newRows(name: string): RowSet {
+    return new RowSet(name, (rows) => this.observer?.predictedRows(rows) ?? rows);
+  }
+
+  /** The queries of whole rows that feed a table or a result. */
+  queriesOf(rows: RowSet): CachedQuery[] {
+    const feeds = (it: Source) => !it.hasOwnResult && (it.shown === rows || it.result === rows);
+    return [...this.#sources.values()].filter(feeds);
   }
 
   #followSchema(table: RowSet): RowSet {
@@ -98,7 +114,7 @@ export class Cache {
     const known = this.#results.get(sql);
     if (known) return known;
     const held = [...this.#sources.values()].find((source) => source.sql === sql);
-    const result = held?.hasOwnResult ? held.shown : new RowSet(sql);
+    const result = held?.hasOwnResult ? held.shown : this.#newRows(sql);
     this.#results.set(sql, result);
     if (held && !held.hasOwnResult) {
       [held.result, result.schema, result.expected] = [result, held.table, held.shown.expected];
@@ -128,7 +144,7 @@ export class Cache {
       const operations = new Reader(reader.bytes());
       while (operations.remaining > 0) this.#apply(source, operations);
     }
-    this.#notes.forEach(settle);
+    this.#settle();
   }
 
   /** Replaces the rows of a query that has `EVERY`, as one update. */
@@ -152,7 +168,7 @@ export class Cache {
     for (let place = 0; place < Math.max(rows.length, earlier.length); place++) {
       if (rows[place] !== earlier[place]) this.#write(source, `${place}`, rows[place]);
     }
-    this.#notes.forEach(settle);
+    this.#settle();
   }
 
   /**
@@ -199,16 +215,20 @@ export class Cache {
         this.#write(source, key, convert(row, old, source.table, kept[id] ?? []));
       }
     }
-    this.#notes.forEach(settle);
+    this.#settle();
   }
 
   /** Calls back for what the latest update did. */
   announce(): void {
-    for (const { shown, key, before, after } of this.#notes.splice(0)) {
-      if (before === after) continue;
-      if (before && after) shown.updated.emit(after, before);
-      else if (before) shown.deleted.emit(before);
-      else if (after) (key === undefined ? shown.happened : shown.inserted).emit(after);
+    announce(this.#notes.splice(0));
+  }
+
+  #settle(): void {
+    for (const note of this.#notes) {
+      settle(note);
+      const { shown, key, before, after } = note;
+      if (key !== undefined && before !== after)
+        this.observer?.rowChanged(shown, key, before, after);
     }
   }
 
@@ -238,7 +258,7 @@ export class Cache {
   /** One that is resumed is there already. */
   #addResult(query: number, sql: string, isSampled: boolean): void {
     if (this.#sources.has(query)) return;
-    const shown = this.#results.get(sql) ?? new RowSet(sql);
+    const shown = this.#results.get(sql) ?? this.#newRows(sql);
     const source = { table: UNDESCRIBED, rows: new Map(), sql, shown, hasOwnResult: true };
     this.#sources.set(query, { ...source, isSampled });
   }
@@ -343,8 +363,4 @@ function carryValue(row: Fields, from: Field | undefined, type: Type): unknown {
   const writer = new Writer();
   pack(writer, from.type, row[from.name], from.name);
   return unpack(new Reader(writer.finish()), type);
-}
-
-function keyText(key: Uint8Array): string {
-  return String.fromCharCode(...key);
 }

@@ -4,6 +4,7 @@ import { Cache } from "./cache.js";
 import type { WorldClock } from "./clock.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
+import { type PredictionReport, Predictor } from "./prediction/predictor.js";
 import { Query } from "./query.js";
 import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
@@ -39,6 +40,7 @@ export type LiveQuery = Pick<Query<unknown>, "table" | "toString"> | string;
 export class Client {
   readonly #cache = new Cache();
   readonly #session: Session;
+  readonly #predictor: Predictor | undefined;
 
   /** Connects to a world, and resolves once a node has welcomed the client. */
   static connect<Kind extends Client>(
@@ -56,12 +58,13 @@ export class Client {
         giveUp,
         CONNECT_TIMEOUT_MS,
       );
+      const loaded = client.#predictor?.loaded;
+      const enter = () => (loaded ? loaded.then(() => resolve(client), reject) : resolve(client));
       const stopTiming = () => (timeout = void clearTimeout(timeout));
       if (view?.length) {
-        client.setView(view.map(String)).then(
-          () => resolve(client),
-          (error: RepriseError) => client.#session.close(error),
-        );
+        client
+          .setView(view.map(String))
+          .then(enter, (error: RepriseError) => client.#session.close(error));
       }
       client.onWaiting((reason, retryInMs) => {
         if (onWaiting && timeout !== undefined) {
@@ -72,7 +75,7 @@ export class Client {
       });
       client.onConnected(() => {
         stopTiming();
-        if (!view?.length) resolve(client);
+        if (!view?.length) enter();
       });
       client.onClosed((reason) => {
         stopTiming();
@@ -83,7 +86,11 @@ export class Client {
 
   /** Use `connect`. */
   constructor(options: Options) {
+    const { predict } = options;
+    Predictor.check(predict);
     this.#session = new Session(options, this.#cache);
+    this.#predictor = predict && new Predictor(predict, this.#cache, this.#session);
+    this.#predictor?.loaded.catch((error: RepriseError) => this.#session.close(error));
   }
 
   /** Who the client is, as 32 hexadecimal digits. */
@@ -114,6 +121,11 @@ export class Client {
   /** The round trip to the node, and the world's clock as far as the client can tell. */
   get clock(): WorldClock {
     return this.#session.clock;
+  }
+
+  /** How many calls have been predicted, and why the others were not, if the option `predict` was given. */
+  get prediction(): PredictionReport | undefined {
+    return this.#predictor?.report;
   }
 
   /** The world's tables and reducers as they are now, which may be more than the bindings know. */
@@ -227,9 +239,17 @@ export class Client {
       return { reducer: name, packed: repacked };
     };
     const deadline = performance.now() + timeoutMs;
-    const verdict = await new Promise<Verdict<Uint8Array>>((settle) => {
+    const verdict = await new Promise<Verdict<Uint8Array>>((resolve) => {
+      let [isSettled, retract]: [boolean, (() => void) | undefined] = [false, undefined];
+      const settle = (verdict: Verdict<Uint8Array>) => {
+        isSettled = true;
+        retract?.();
+        resolve(verdict);
+      };
       this.#session.calls.add({ reducer: name, packed, deadline, repack, settle });
       this.#session.wake();
+      // Predicting runs the game's callbacks, and a call that they make comes after this one.
+      if (!isSettled) this.#predictor?.begin(reducer, packed, (it) => (retract = it));
     });
     if (verdict.outcome !== "committed") return verdict;
     try {
@@ -286,6 +306,11 @@ export class Client {
   /** The view has moved, and every row's callback has been called. */
   onUpdate(callback: (update: Update) => void): Unsubscribe {
     return this.#session.view.updated.add(callback);
+  }
+
+  /** Predicted rows have changed, and every one's callback has been called. Without `predict`, it is `onUpdate`. */
+  onPrediction(callback: () => void): Unsubscribe {
+    return this.#predictor?.changed.add(callback) ?? this.onUpdate(() => callback());
   }
 
   /**

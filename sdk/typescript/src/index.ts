@@ -6,6 +6,8 @@ export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
 export { type Blend, Interpolator } from "./interpolator.js";
 export { createMatch, type Match, type MatchOptions } from "./matches.js";
+export type { PredictionReport } from "./prediction/predictor.js";
+export type { PredictedReducers } from "./prediction/program.js";
 export type { Columns, Query } from "./query.js";
 export { readRefusal } from "./refusals.js";
 export type { Socket, SocketClass } from "./session/link.js";

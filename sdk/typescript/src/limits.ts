@@ -98,3 +98,14 @@ export const TOKEN_FRESH_MS = 3000;
 export const CLOCK_SLIP = 200;
 /** The values that an interpolator keeps. At 60 updates a second, they cover half a second. */
 export const INTERPOLATED_VALUES = 32;
+
+/** The unsettled calls that are predicted. Each is run again after every update. */
+export const MAX_PREDICTED_CALLS = 64;
+/** The function calls and turns of loops that a prediction may take, for each microsecond of its reducer's budget. */
+export const STEPS_PER_US = 1000;
+/** What a read or a write counts as, and each row that a scan passes. */
+export const [IMPORT_STEPS, ROW_STEPS] = [500, 100];
+/** The steps in which the predicted reducers must be loaded. */
+export const PREPARING_STEPS = 2 ** 31 - 1;
+/** The reasons for not predicting that are counted apart. A panic's message may differ each time. */
+export const MAX_GIVE_UP_REASONS = 256;

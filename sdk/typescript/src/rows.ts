@@ -42,6 +42,25 @@ class Index {
   }
 }
 
+/** One row's net change, or an event. */
+export interface Note {
+  shown: RowSet;
+  /** Events have none. */
+  key?: string;
+  before?: Fields | undefined;
+  after?: Fields | undefined;
+}
+
+/** Calls back for each of these. */
+export function announce(notes: Note[]): void {
+  for (const { shown, key, before, after } of notes) {
+    if (before === after) continue;
+    if (before && after) shown.updated.emit(after, before);
+    else if (before) shown.deleted.emit(before);
+    else if (after) (key === undefined ? shown.happened : shown.inserted).emit(after);
+  }
+}
+
 export class RowSet {
   readonly name: string;
   /** By key. */
@@ -64,10 +83,17 @@ export class RowSet {
   /** Each is built when it is first used, and kept up from then on. */
   readonly #indexes = new Map<string, Index>();
 
+  readonly #predict: (rows: RowSet) => RowSet;
   #schema: TableSchema | undefined;
 
-  constructor(name: string) {
+  constructor(name: string, predict = (rows: RowSet) => rows) {
     this.name = name;
+    this.#predict = predict;
+  }
+
+  /** The same rows, as the client's unsettled calls are expected to leave them. */
+  get predicted(): RowSet {
+    return this.#predict(this);
   }
 
   /** What the rows follow, if the world has such a table or the view has such a query. */

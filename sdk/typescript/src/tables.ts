@@ -12,6 +12,7 @@ import type { Fields } from "./wire/values.js";
  */
 export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
   readonly #rows: RowSet;
+  #predicted: this | undefined;
 
   constructor(rows: RowSet) {
     super(rows);
@@ -21,6 +22,17 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
   /** The columns and the key that the rows have now, once the client knows them. */
   get schema(): TableSchema | undefined {
     return this.#rows.schema;
+  }
+
+  /**
+   * These rows as the client's unsettled calls are expected to leave them, with callbacks of their own.
+   * Without the option `predict`, they are the same rows.
+   */
+  get predicted(): this {
+    // Bindings give each table a class with its look-ups.
+    const Kind = this.constructor as new (rows: RowSet) => this;
+    this.#predicted ??= new Kind(this.#rows.predicted);
+    return this.#predicted;
   }
 
   get size(): number {
@@ -69,7 +81,7 @@ export type LiveResult<Row = Fields> = Iterable<Row> &
   Pick<
     Table<Row>,
     "schema" | "size" | "sampledAt" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete"
-  >;
+  > & { readonly predicted: LiveResult<Row> };
 
 /** A stream of events, which are not kept. */
 export class Events<Row = Fields> extends Query<Row> {

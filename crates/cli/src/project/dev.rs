@@ -22,7 +22,7 @@ use super::local::LocalCluster;
 use super::sources::Sources;
 use super::{name_of, refresh_sdk};
 use crate::api::Target;
-use crate::generate::{LanguageName, USUAL_NAMESPACE, write_bindings};
+use crate::generate::{LanguageName, USUAL_NAMESPACE, predicted_files, write_bindings};
 use crate::output::Output;
 use crate::publish::{Plan, Release};
 use crate::requests::show_logs;
@@ -119,15 +119,17 @@ impl Dev {
         Ok(())
     }
 
+    fn profile(&self) -> Profile {
+        match self.release {
+            true => Profile::Release,
+            false => Profile::Quick,
+        }
+    }
+
     fn build(&self, sources: &mut Sources, output: Output) -> Result<Vec<u8>> {
         refresh_sdk(&self.folder)?;
         let built = output.during("building the module", || {
-            let profile = if self.release {
-                Profile::Release
-            } else {
-                Profile::Quick
-            };
-            reprise_builder::build(&self.folder, profile)
+            reprise_builder::build(&self.folder, self.profile())
         })?;
         sources.watch_also(built.inputs);
         Ok(built.wasm)
@@ -168,9 +170,11 @@ impl Dev {
         }
         let (plan, position) = (&plans[0].1, positions[&target.world]);
         if let Some(out) = &self.out {
+            let (module, language) = (&release.module, self.language.in_namespace(USUAL_NAMESPACE));
             write_bindings(
-                &release.module,
-                self.language.in_namespace(USUAL_NAMESPACE),
+                module,
+                predicted_files(&self.folder, module, language, self.profile(), output)?,
+                language,
                 Audience::Players,
                 self.use_package,
                 out,

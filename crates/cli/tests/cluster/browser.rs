@@ -60,6 +60,14 @@ fn two_people_go_on_playing_in_their_browsers_when_the_primary_is_killed() {
 }
 
 #[test]
+fn far_from_the_server_the_avatar_moves_in_the_frame_after_the_key() {
+    let stage = lanternfall();
+    let url = stage.serve_page("lanternfall", &stage.urls, stage.world());
+
+    browse("lanternfall-far.js", &[&url.unwrap()], |_| {});
+}
+
+#[test]
 fn the_page_shows_what_an_administrator_changes_and_a_buyer_pays_what_is_shown() {
     let stage = lanternfall();
     let url = stage.serve_page("lanternfall", &stage.urls, stage.world());

@@ -63,6 +63,7 @@ mod patterns;
 mod poison;
 #[cfg(debug_assertions)]
 mod poisoned_past;
+mod prediction;
 mod prepared;
 mod presence;
 mod projects;

@@ -1,6 +1,6 @@
 // Veins give ore until they run out, and fill again a while later.
 
-import { ensure, fail, reducer, t, timer } from "@reprise/module";
+import { ensure, fail, isPrediction, reducer, t, timer } from "@reprise/module";
 import { distance } from "./map.js";
 import { spendStamina, whereabouts } from "./players.js";
 import { currentRules, purseOf, purses, record, respawns, veins } from "./tables.js";
@@ -9,6 +9,7 @@ import { currentRules, purseOf, purses, record, respawns, veins } from "./tables
 export const gather = reducer({
   args: { vein: t.u64 },
   returns: t.struct({ ore: t.u64, ore_left: t.u32, mined: t.u64 }),
+  predict: true,
   run(tx, args) {
     const here = whereabouts(tx);
     const rules = currentRules();
@@ -19,12 +20,15 @@ export const gather = reducer({
     vein.ore_left -= 1;
     vein.mined += 1n;
     veins.update(vein);
-    if (vein.ore_left === 0) respawns.insert({ vein: vein.id, due: tx.time + rules.respawn_after });
+    // No player sees the timers or the ledger, so a prediction leaves them out.
+    if (vein.ore_left === 0 && !isPrediction()) {
+      respawns.insert({ vein: vein.id, due: tx.time + rules.respawn_after });
+    }
 
     const purse = purseOf(tx.caller);
     purse.ore += 1n;
     purses.update(purse);
-    record((totals) => (totals.ore_gathered += 1n));
+    if (!isPrediction()) record((totals) => (totals.ore_gathered += 1n));
 
     spendStamina(tx, 1);
     return { ore: purse.ore, ore_left: vein.ore_left, mined: vein.mined };

@@ -81,6 +81,7 @@ export const leave = onDisconnect((tx) => {
 /** Walks to a tile nearby. */
 export const move_to = reducer({
   args: { x: t.u32, y: t.u32 },
+  predict: true,
   run(tx, { x, y }) {
     const here = whereabouts(tx);
     ensure(distance(here, x, y) <= currentRules().max_step, "too far");
@@ -94,6 +95,7 @@ export const move_to = reducer({
 /** Speaks to everyone who is watching the caller's chunk. */
 export const say = reducer({
   args: { text: t.string },
+  predict: true,
   run(tx, { text }) {
     const here = whereabouts(tx);
     ensure(fits(text, MAX_CHAT_BYTES), "bad message");

@@ -42,6 +42,7 @@ export const players = table("player", {
   columns: { id: t.u64, identity: t.identity, days_away: t.u32, story: t.string },
   key: "id",
   unique: { identity: "identity" },
+  visible: "identity = :caller",
 });
 
 /** How a player looks to others. */

@@ -91,7 +91,8 @@ fn heritage(table: &Table) -> TokenStream {
             &column.ty,
             column.default.as_ref()?,
         );
-        Some(quote! { (#name, || <#ty as __sdk::Data>::to_packed(&(#value))) })
+        let packed = quote! { <#ty as __sdk::Data>::to_packed(&(#value)) };
+ Some(quote! { (#name, || if __sdk::IS_PREDICTING { ::std::vec::Vec::new() } else { #packed }) })
     });
     let was = (table.was.as_ref()).map_or(quote! { None }, |was| quote! { Some(#was) });
     quote! {

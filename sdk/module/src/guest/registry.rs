@@ -102,6 +102,7 @@ impl Registry {
         match table.due {
             None if table.indexes.is_empty() => TableKind::Events,
             None => TableKind::Rows,
+            Some(_) if crate::predicting::IS_PREDICTING => TableKind::Rows,
             Some(due) => {
                 let index = table.indexes.iter().position(|it| it.columns == [due]);
                 TableKind::Timers {

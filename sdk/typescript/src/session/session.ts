@@ -10,6 +10,7 @@ import {
   REFUSED_BEFORE_MOVING_MS,
   WORLD_AWAITED_MS,
 } from "../limits.js";
+import type { PredictedReducers } from "../prediction/program.js";
 import { Signal } from "../signal.js";
 import { Reader } from "../wire/bytes.js";
 import {
@@ -47,6 +48,8 @@ export interface Options {
    * interpolate. It is off because it takes 2 to 4 bytes of each update: see journal/decisions/world-clock.md.
    */
   timestamps?: boolean;
+  /** The default export of the bindings' `predicted.js`. Each table's `predicted` then shows a call's effects at once. */
+  predict?: PredictedReducers | undefined;
   /** Live queries that `connect` loads before it resolves, which takes a round trip less than subscribing afterwards. */
   view?: { toString(): string }[] | undefined;
   /**

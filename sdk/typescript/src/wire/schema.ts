@@ -53,7 +53,11 @@ export interface TableSchema {
   name: string;
   kind: "rows" | "events" | "timers";
   visibility: "private" | "public" | "rule";
+  /** The condition under which a player sees a row, if there is one. */
+  rule?: string | undefined;
   columns: Field[];
+  /** The column that the world numbers, if any. */
+  autoColumn?: string | undefined;
   /** The primary key first. Events have none. */
   indexes: { name: string; columns: Field[]; unique: boolean }[];
 }
@@ -63,6 +67,8 @@ export interface ReducerSchema {
   trigger: (typeof TRIGGERS)[number];
   parameters: Field[];
   returns: Type;
+  /** The work that it may do, unless that is the usual. */
+  budgetUs?: number | undefined;
 }
 
 export interface Schema {
@@ -82,7 +88,7 @@ function readTable(reader: Reader): TableSchema {
   const kind = reader.oneOf(["rows", "events", "timers"] as const);
   if (kind === "timers") skipTimer(reader);
   const visibility = reader.oneOf(["private", "public", "rule"] as const);
-  if (visibility === "rule") reader.string();
+  const rule = visibility === "rule" ? reader.string() : undefined;
 
   const columns = readFields(reader);
   const indexes = reader.list(() => ({
@@ -90,8 +96,8 @@ function readTable(reader: Reader): TableSchema {
     columns: reader.list(() => reader.oneOf(columns)),
     unique: reader.bool(),
   }));
-  reader.option(() => reader.uint());
-  return { name, kind, visibility, columns, indexes };
+  const autoColumn = reader.option(() => reader.oneOf(columns).name);
+  return { name, kind, visibility, rule, columns, autoColumn, indexes };
 }
 
 function skipTimer(reader: Reader): void {
@@ -101,14 +107,13 @@ function skipTimer(reader: Reader): void {
 }
 
 function readReducer(reader: Reader): ReducerSchema {
-  const reducer = {
+  return {
     name: reader.string(),
     trigger: reader.oneOf(TRIGGERS),
     parameters: readFields(reader),
     returns: readType(reader),
+    budgetUs: reader.option(() => reader.uint()),
   };
-  reader.option(() => reader.uint());
-  return reducer;
 }
 
 export function readFields(reader: Reader): Field[] {

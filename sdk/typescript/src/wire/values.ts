@@ -121,7 +121,9 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
       return true;
     case "identity":
       if (typeof value !== "string" || !/^[0-9a-f]{32}$/i.test(value)) return false;
-      return packInteger(writer, unsigned(16), BigInt(`0x${value}`));
+      for (let place = 0; place < 32; place += 2)
+        writer.byte(parseInt(value.slice(place, place + 2), 16));
+      return true;
     case "option":
       writer.option(value ?? undefined, (inner) => pack(writer, type.inner, inner, path));
       return true;
@@ -148,10 +150,14 @@ function packInteger(writer: Writer, { bytes, bias }: Integer, value: unknown): 
   if (typeof value !== "bigint" && !Number.isSafeInteger(value)) return false;
   const bits = BigInt(value as number | bigint) + bias;
   if (bits !== BigInt.asUintN(bytes * 8, bits)) return false;
-  for (let place = bytes - 1; place >= 0; place--) {
-    writer.byte(Number((bits >> BigInt(place * 8)) & 255n));
-  }
+  // Shifting a `bigint` allocates, so each half is made a number first.
+  if (bytes === 8) packWord(writer, 4, Number(bits >> 32n));
+  packWord(writer, Math.min(bytes, 4), Number(bits & 0xffff_ffffn));
   return true;
+}
+
+function packWord(writer: Writer, bytes: number, word: number): void {
+  for (let place = bytes - 1; place >= 0; place--) writer.byte((word >>> (place * 8)) & 255);
 }
 
 function packVariant(writer: Writer, variants: Field[], value: unknown, path: string): boolean {
@@ -217,6 +223,11 @@ export function packKey(columns: Field[], row: Fields): Uint8Array {
   const writer = new Writer();
   for (const { name, type } of columns) packKeyPart(writer, type, row[name]);
   return writer.finish();
+}
+
+/** A key as text with one byte in each character, which sorts as the key does. */
+export function keyText(key: Uint8Array): string {
+  return String.fromCharCode.apply(null, key as unknown as number[]);
 }
 
 function packKeyPart(writer: Writer, type: Type, value: unknown): void {

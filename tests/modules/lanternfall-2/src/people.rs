@@ -4,7 +4,7 @@
 
 use reprise_module::prelude::*;
 
-#[table]
+#[table(visible = "identity = :caller")]
 pub struct Player {
     #[key]
     pub id: u64,

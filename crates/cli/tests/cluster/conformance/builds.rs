@@ -128,7 +128,7 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
 #[test]
 fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
     let folder = tempfile::tempdir().unwrap();
-    for name in ["cache", "hooks", "query"] {
+    for name in ["cache", "hooks", "prediction", "query"] {
         let bundle = folder.path().join(format!("{name}.cjs"));
         run(Command::new(repository("node_modules/.bin/esbuild"))
             .arg(repository(&format!("sdk/typescript/tests/{name}.test.js")))

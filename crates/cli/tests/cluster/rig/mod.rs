@@ -20,7 +20,7 @@ mod stage;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-pub(crate) use browser::browse;
+pub(crate) use browser::{browse, perform};
 pub(crate) use crowd::Crowd;
 pub(crate) use narrow_link::NarrowLink;
 pub(crate) use newcomer::Newcomer;

@@ -1,0 +1,178 @@
+//! Prediction in the TypeScript client, for modules in both languages. The stories are in `tests/prediction`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use reprise_builder::bundled_module;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::rig::{Stage, assert_says, built_once, output, perform, repository, run};
+
+const FORESIGHT: [&str; 2] = ["foresight", "foresight/typescript"];
+const LANTERNFALL: [&str; 2] = ["lanternfall", "lanternfall/typescript"];
+
+fn generate(source: &Path, out: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.arg("generate").arg(source);
+    command.args(["--language=typescript", "--out"]).arg(out);
+    command
+}
+
+fn source_of(module: &str) -> PathBuf {
+    match module.starts_with("foresight") {
+        true => repository("tests/modules").join(module),
+        false => repository("examples").join(module),
+    }
+}
+
+fn bindings(module: &str) -> PathBuf {
+    built_once(
+        &format!("predicted-{}", module.replace('/', "-")),
+        |folder| {
+            run(&mut generate(&source_of(module), folder));
+            fs::write(folder.join("package.json"), r#"{"type": "module"}"#).unwrap();
+        },
+    )
+}
+
+fn arguments(stage: &Stage, module: &str) -> [String; 4] {
+    let (folder, world) = (bindings(module).display().to_string(), stage.world().into());
+    [folder, stage.urls.join(","), world, stage.token.clone()]
+}
+
+fn tell(story: &str, arguments: &[String; 4], grant: impl FnMut(&str)) {
+    let arguments = arguments.each_ref().map(String::as_str);
+    perform(&format!("tests/prediction/{story}"), &arguments, grant);
+}
+
+fn tell_alone<const COUNT: usize>(story: &str, modules: [&str; COUNT]) {
+    for module in modules {
+        let stage = Stage::start_alone(module, &["game"], &[]);
+        tell(story, &arguments(&stage, module), |wish| {
+            panic!("cannot {wish}")
+        });
+    }
+}
+
+/// A project that has this as its `src/index.ts`. It is inside the checkout, where it finds esbuild.
+fn project_with(source: &str) -> TempDir {
+    let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::create_dir(folder.path().join("src")).unwrap();
+    fs::write(folder.path().join("src/index.ts"), source).unwrap();
+    folder
+}
+
+fn foresight_source() -> String {
+    fs::read_to_string(source_of(FORESIGHT[1]).join("src/index.ts")).unwrap()
+}
+
+#[test]
+fn the_module_for_clients_has_none_of_the_secrets_that_are_planted_in_other_reducers() {
+    for module in FORESIGHT {
+        let whole = bundled_module(module).unwrap();
+        let whole = String::from_utf8_lossy(&whole);
+        let text = fs::read_to_string(bindings(module).join("predicted.js")).unwrap();
+        let predicted = BASE64_STANDARD
+            .decode(text.split('"').nth(1).unwrap())
+            .unwrap();
+        let predicted = String::from_utf8_lossy(&predicted);
+
+        // A comparison with a constant may be compiled to no text, so the others have to be seen too.
+        for planted in [
+            "SECRET-in-static",
+            "SECRET-in-a-timer",
+            "SECRETInARefusal",
+            "open_vault",
+        ] {
+            assert!(whole.contains(planted), "{module} lacks {planted}");
+        }
+        assert!(predicted.contains("PUBLIC-refusal"));
+        for secret in ["SECRET", "secret_helper", "open_vault", "seal_vault"] {
+            assert!(!predicted.contains(secret), "{module} gives away {secret}");
+        }
+    }
+}
+
+#[test]
+fn a_script_is_told_if_clients_would_miss_a_statement_and_one_that_predicts_nothing_gets_no_module()
+{
+    let source = foresight_source() + "\nfunction tune() { SQUARES[7] = 1; }\ntune();";
+    let project = project_with(&source);
+    let out = project.path().join("bindings");
+    let refusal = output(&mut generate(project.path(), &out)).unwrap_err();
+    assert_says(
+        refusal,
+        "`tune();` changes `SQUARES`, which a predicted reducer uses",
+    );
+
+    let project = project_with(&source.replace("predict: true", "predict: false"));
+    run(&mut generate(project.path(), &out));
+    assert!(out.join("world.js").exists() && !out.join("predicted.js").exists());
+}
+
+#[test]
+fn whatever_is_predicted_for_a_player_who_is_alone_comes_true() {
+    tell_alone("agrees.js", FORESIGHT);
+}
+
+#[test]
+fn a_prediction_gives_up_where_it_cannot_know_and_bad_options_are_refused() {
+    tell_alone("gives-up.js", FORESIGHT);
+}
+
+#[test]
+fn the_loser_of_a_race_for_the_last_ore_is_corrected_once() {
+    for module in LANTERNFALL {
+        let stage = Stage::start_alone(module, &["game"], &[]);
+        // However slow the machine, the vein stays empty.
+        let hour_us = 3_600_000_000_u64;
+        let rules = json!({
+            "max_step": 4, "reach": 4, "vein_ore": 1, "respawn_after": hour_us,
+            "rest_every": hour_us, "offer_lifetime": hour_us,
+        });
+        stage.run("configure", rules);
+        tell("last-ore.js", &arguments(&stage, module), |_| {});
+    }
+}
+
+#[test]
+fn the_layer_is_empty_whenever_calls_have_settled_through_failovers_rejections_and_publishes() {
+    let mut stage = Stage::with("foresight");
+    let grown = foresight_source()
+        .replacen("y: t.i16 },", "y: t.i16, hue: t.option(t.u8) },", 1)
+        .replace("...place, mark:", "...place, hue: null, mark:");
+    let (grown, mut killed) = (project_with(&grown), 0);
+    let publish = |folder: &Path| format!("publish {} --world foresight", folder.display());
+
+    tell(
+        "storm.js",
+        &arguments(&stage, "foresight"),
+        |wish| match wish {
+            "kill the primary" => {
+                killed = stage.leader();
+                stage.kill_together(&[killed]);
+            }
+            "start it again" => {
+                stage.restart_all(&[killed]);
+                stage.wait_to_serve(killed);
+            }
+            "publish the other language" => drop(stage.order(&publish(&source_of(FORESIGHT[1])))),
+            "publish another column" => drop(stage.order(&publish(grown.path()))),
+            other => panic!("cannot {other}"),
+        },
+    );
+}
+
+#[test]
+fn the_recipes_work() {
+    tell_alone("recipes.js", ["recipes"]);
+}
+
+#[test]
+#[ignore = "it only prints timings"]
+fn measure() {
+    tell_alone("measure.js", LANTERNFALL);
+}
