@@ -29,9 +29,7 @@ export function prune(esbuild, bundle, isOwn) {
   const shaken = shake(statements);
   const kept = new Set(statementsOf(shaken).map((it) => it.declares));
   const variables = own.flatMap(variablesOf).filter((it) => kept.has(it));
-  for (const statement of own.filter((it) => !kept.has(it.declares))) {
-    checkUnneeded(statement, variables, own);
-  }
+  for (const statement of own) checkUnneeded(statement, variables, own);
   return esbuild.transformSync(shaken, { format: "iife", target: "es2022", minify: true }).code;
 }
 

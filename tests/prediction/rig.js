@@ -69,7 +69,10 @@ export class Wire {
 
   /** Each frame comes in a turn of its own, as in a browser. */
   async release() {
-    for (let deliver; (deliver = this.#held?.shift()); await new Promise(setImmediate)) deliver();
+    while (this.#held?.length) {
+      await new Promise(setImmediate);
+      this.#held?.shift()?.();
+    }
     this.#held = undefined;
   }
 

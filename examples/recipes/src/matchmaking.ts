@@ -1,6 +1,6 @@
 // Pairs players of about one rating, and gives both the key of their match.
 
-import { onDisconnect, reducer, t, table } from "@reprise/module";
+import { reducer, t, table } from "@reprise/module";
 
 const SPREAD = 100;
 
@@ -32,5 +32,3 @@ export const seek = reducer({
     return undefined;
   },
 });
-
-export const stop_seeking = onDisconnect((tx) => seekers.delete(tx.caller));

@@ -1,6 +1,6 @@
 // A login queue. A reloaded page connects before its old session ends, so places belong to sessions.
 
-import { ensure, fail, onDisconnect, reducer, t, table, type Tx } from "@reprise/module";
+import { ensure, fail, reducer, t, table, type Tx } from "@reprise/module";
 
 const SEATS = 2;
 
@@ -48,10 +48,10 @@ export const join_queue = reducer({
   },
 });
 
-export const leave_queue = onDisconnect((tx) => {
+export function leaveQueue(tx: Tx): void {
   const session = sessionOf(tx);
   tickets.delete(waiters.get(session)?.number ?? 0n);
   waiters.delete(session);
   seats.delete(session);
   admit();
-});
+}
