@@ -7,7 +7,6 @@
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join, resolve } from "node:path";
-import { runInNewContext } from "node:vm";
 import { prune } from "./prune.js";
 
 /** @typedef {{ line: number, column: number, file: string, sourceLine: number }} Mapping */
@@ -20,6 +19,10 @@ const ENTRY = `import "@reprise/module/globals";
 import * as game from "./src/index.ts";
 import { start } from "@reprise/module/start";
 start(game);`;
+const LISTING_ENTRY = `import "@reprise/module/globals";
+import * as game from "./src/index.ts";
+import { listPredicted } from "@reprise/module/start";
+listPredicted(game);`;
 
 /** @type {(input: string) => boolean} */
 const isSdk = (input) => input.startsWith(`${SDK_NAMESPACE}:`) || input === "<stdin>";
@@ -160,21 +163,32 @@ async function bundleModule(out) {
 }
 
 /**
- * Loads the project as its tests do, to see which of its reducers have `predict`.
+ * Loads the project in the engine, as a world would, to see which of its reducers have `predict`.
  * @type {() => Promise<string[]>}
  */
 async function predictedNames() {
-  const entry = 'import * as game from "./src/index.ts"; globalThis.game = game;';
-  const { outputFiles: [code] = [], metafile } = await bundle(scriptOptions(entry));
-  const own = Object.keys(metafile?.inputs ?? {}).filter((it) => !isSdk(it) && existsSync(it));
-  if (!own.some((it) => /\bpredict\b/.test(readFileSync(it, "utf8")))) return [];
+  const { outputFiles: [code] = [], metafile } = await bundle(scriptOptions(LISTING_ENTRY));
+  const files = Object.keys(metafile?.inputs ?? {}).filter((it) => !isSdk(it) && existsSync(it));
+  if (!code || !files.some((it) => /\bpredict\b/.test(readFileSync(it, "utf8")))) return [];
 
-  const quiet = new Proxy({}, { get: () => () => {} });
-  const globals = { game: {}, console: quiet, TextEncoder, TextDecoder, queueMicrotask };
-  runInNewContext(code?.text ?? "", globals);
-  return Object.entries(globals.game).flatMap(([name, it]) =>
-    it?.declaration?.predict ? [name] : [],
-  );
+  // Node's types leave out WebAssembly.
+  const { Module, Instance } = Reflect.get(globalThis, "WebAssembly");
+  const engine = new Module(readFileSync(new URL("engine.wasm", import.meta.url)));
+  const script = scriptSection(code.contents, []);
+  const memory = () => Buffer.from(exports.memory.buffer);
+  let description = "[]";
+  /** @type {Record<string, (...values: number[]) => unknown>} */
+  const known = {
+    script: (out = 0, room = 0) =>
+      room < script.length ? script.length : script.copy(memory(), out),
+    finish: (_how, start = 0, length = 0) =>
+      (description = memory().toString("utf8", start, start + length)),
+  };
+  const imports = new Proxy(known, { get: (it, name) => it[String(name)] ?? (() => {}) });
+  const { exports } = new Instance(engine, { reprise_v1: imports });
+  exports.reprise_prepare();
+  exports.reprise_describe();
+  return JSON.parse(description);
 }
 
 /** @type {(out: string) => Promise<void>} */

@@ -93,6 +93,10 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
         fs::write(home.path().join(path), text)?;
     }
 
+    if what == "predicted" {
+        fs::write(home.path().join("engine.wasm"), ENGINE)?;
+    }
+
     let (script, out) = (home.path().join("bundle.mjs"), home.path().join("out"));
     let run = || {
         let mut node = Command::new("node");

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use reprise_bindings::{Audience, File, Language};
+use reprise_bindings::{Audience, File, Language, predicted_files};
 use reprise_builder::Profile;
 use reprise_sandbox::METERING_VERSION;
 use serde_json::json;
@@ -72,62 +72,67 @@ impl Generate {
             false => Audience::Players,
         };
         let module = read_module(&self.path, output)?;
-        let predicted = predicted_files(&self.path, &module, language, Profile::Release, output)?;
-        let files = write_bindings(
-            &module,
-            predicted,
-            language,
-            audience,
-            self.use_package,
-            &self.out,
-        )?;
+        let mut files = write_bindings(&module, language, audience, self.use_package, &self.out)?;
+        if language == Language::TypeScript && self.path.is_dir() {
+            files.extend(write_predicted(
+                &self.path,
+                &module,
+                Profile::Release,
+                &self.out,
+                output,
+            )?);
+        }
         output.show(&json!({ "files": files }), || {
             format!("wrote the bindings to {}", self.out.display())
         })
     }
 }
 
-/// The module for clients, if `module` was built from the folder `source`, and predicts any reducer.
-pub(crate) fn predicted_files(
-    source: &Path,
-    module: &[u8],
-    language: Language<'_>,
-    profile: Profile,
-    output: Output,
-) -> Result<Vec<File>> {
-    if language != Language::TypeScript || !source.is_dir() {
-        return Ok(Vec::new());
-    }
-    let build = || reprise_builder::predicted::build(source, module, profile);
-    let built = output.during("building the predicted reducers", build)?;
-    Ok(Vec::from_iter(
-        built
-            .iter()
-            .flat_map(|it| reprise_bindings::predicted_files(it)),
-    ))
-}
-
 /// Returns the files. Those that are already right are left alone, so as to wake no file watcher.
 /// If one of them would replace a file of the user's own, none is written.
 pub(crate) fn write_bindings(
     module: &[u8],
-    predicted: Vec<File>,
     language: Language<'_>,
     audience: Audience,
     use_package: bool,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {
     let module = crate::project::runtime()?.load(module, METERING_VERSION)?;
+    let mut files =
+        reprise_bindings::generate(module.schema(), module.vocabulary(), language, audience);
+    if use_package {
+        reprise_bindings::use_package(&mut files);
+    }
+    write_files(files, folder)
+}
+
+/// Writes the module for clients, from the folder that `module` was built from. If that no longer predicts any
+/// reducer, it takes away the earlier one, whose code players should no longer be given.
+pub(crate) fn write_predicted(
+    source: &Path,
+    module: &[u8],
+    profile: Profile,
+    folder: &Path,
+    output: Output,
+) -> Result<Vec<PathBuf>> {
+    let build = || reprise_builder::predicted::build(source, module, profile);
+    if let Some(built) = output.during("building the predicted reducers", build)? {
+        return write_files(predicted_files(&built).into(), folder);
+    }
+    for file in predicted_files(&[]) {
+        let path = folder.join(&file.path);
+        if fs::read(&path).is_ok_and(|it| !it.is_empty() && file.may_replace(&it)) {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+    }
+    Ok(Vec::new())
+}
+
+fn write_files(files: Vec<File>, folder: &Path) -> Result<Vec<PathBuf>> {
     let write = |file: File| {
         let path = folder.join(file.path);
         write_if_changed(&path, &file.text).map(|()| path)
     };
-    let mut files =
-        reprise_bindings::generate(module.schema(), module.vocabulary(), language, audience);
-    files.extend(predicted);
-    if use_package {
-        reprise_bindings::use_package(&mut files);
-    }
     (files.iter()).try_for_each(|file| check_replaceable(file, &folder.join(&file.path)))?;
     files.into_iter().map(write).collect()
 }

@@ -22,6 +22,13 @@ export function start(exports: Record<string, unknown>): void {
   engine.setDescription(describe(declarations, reducers));
 }
 
+/** For the bundler: describes a script by just the names of its predicted reducers, as JSON. */
+export function listPredicted(exports: Record<string, unknown>): void {
+  const predicted = registry.reducers.filter((it) => it.declaration.predict);
+  const names = predicted.map((it) => nameReducer(it, exports).name);
+  engine.setDescription(engine.encodeText(JSON.stringify(names)));
+}
+
 /** Starts the module for clients. It may have other reducers too, which the predicted ones run. */
 export function startPredicting(predicted: Record<string, unknown>): void {
   registry.isPredicting = true;

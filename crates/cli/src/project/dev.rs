@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use reprise_bindings::Audience;
+use reprise_bindings::{Audience, Language};
 use reprise_builder::{Profile, typescript};
 use reprise_os::signal::{HANG_UP, STOP_SIGNALS};
 use reprise_site::Site;
@@ -22,7 +22,7 @@ use super::local::LocalCluster;
 use super::sources::Sources;
 use super::{name_of, refresh_sdk};
 use crate::api::Target;
-use crate::generate::{LanguageName, USUAL_NAMESPACE, predicted_files, write_bindings};
+use crate::generate::{LanguageName, USUAL_NAMESPACE, write_bindings, write_predicted};
 use crate::output::Output;
 use crate::publish::{Plan, Release};
 use crate::requests::show_logs;
@@ -171,14 +171,10 @@ impl Dev {
         let (plan, position) = (&plans[0].1, positions[&target.world]);
         if let Some(out) = &self.out {
             let (module, language) = (&release.module, self.language.in_namespace(USUAL_NAMESPACE));
-            write_bindings(
-                module,
-                predicted_files(&self.folder, module, language, self.profile(), output)?,
-                language,
-                Audience::Players,
-                self.use_package,
-                out,
-            )?;
+            write_bindings(module, language, Audience::Players, self.use_package, out)?;
+            if language == Language::TypeScript {
+                write_predicted(&self.folder, module, self.profile(), out, output)?;
+            }
         }
 
         let (world, nodes) = (&target.world, &target.cluster.urls);

@@ -108,6 +108,8 @@ fn a_script_is_told_if_clients_would_miss_a_statement_and_one_that_predicts_noth
         "`tune();` changes `SQUARES`, which a predicted reducer uses",
     );
 
+    run(&mut generate(&source_of(FORESIGHT[1]), &out));
+    assert!(out.join("predicted.js").exists());
     let project = project_with(&source.replace("predict: true", "predict: false"));
     run(&mut generate(project.path(), &out));
     assert!(out.join("world.js").exists() && !out.join("predicted.js").exists());
