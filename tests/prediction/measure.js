@@ -1,6 +1,8 @@
 // Times Lanternfall's predictions on a small view and a large one, and counts the share of the benchmarks' mix.
+//
+// Each time is of a whole call, from its arguments to its callbacks, after a wait that has let the caches go cold.
 
-import { administer, below, connect, insist, oneOf } from "./rig.js";
+import { administer, below, connect, insist, oneOf, options, World } from "./rig.js";
 
 const [SIDE_CHUNKS, CALLS] = [96, 2000];
 
@@ -12,10 +14,12 @@ for (let y = 0; y < SIDE_CHUNKS; y++) {
   await insist(() => admin.reducer("build_map")({ x: 0, y, width: SIDE_CHUNKS, height: 1 }));
 }
 
+await admin.reducer("set_vein")({ vein: 4004n, ore_left: 1_000_000 });
+
 const NEARBY = [0, 1, 2, 1000, 1001, 1002, 2000, 2001, 2002];
-for (const size of ["small", "large"]) {
+for (const size of ["small", "large", "unpredicted"]) {
   const startedAt = performance.now();
-  const world = await connect();
+  const world = await (size === "unpredicted" ? World.connect(options) : connect());
   const connectMs = performance.now() - startedAt;
   const { rules, player, location, vein, terrain, purse, vitals, item, offer } = world.tables;
   const id = await world.reducers.enter({ name: size, x: 20, y: 20 });
@@ -29,6 +33,7 @@ for (const size of ["small", "large"]) {
   // The page shows these.
   for (const table of [location, vein, purse, vitals]) table.predicted.onUpdate(() => {});
 
+  const failures = new Map();
   const times = { move_to: [], gather: [] };
   for (let made = 0; made < CALLS; made++) {
     const { x, y } = location.predicted.get(id);
@@ -47,10 +52,11 @@ for (const size of ["small", "large"]) {
     const began = performance.now();
     const verdict = world.reducers[name].attempt(values);
     times[name]?.push(performance.now() - began);
-    await verdict;
+    const { error } = await verdict;
+    if (error) failures.set(error.message, (failures.get(error.message) ?? 0) + 1);
   }
 
-  const { calls, predicted, unpredicted } = world.prediction;
+  const { calls, predicted, unpredicted } = world.prediction ?? { calls: CALLS, predicted: 0 };
   const rows = Object.values(world.tables).reduce((sum, it) => sum + it.size, 0);
   console.error(
     `${size}: ${rows} rows, connected in ${connectMs.toFixed(0)} ms, ${predicted} of ${calls} predicted`,
@@ -63,6 +69,6 @@ for (const size of ["small", "large"]) {
       `  ${name}: median ${at(0.5)} µs, p90 ${at(0.9)}, p99 ${at(0.99)}, first ${(first * 1000).toFixed(0)}`,
     );
   }
-  console.error(" ", Object.fromEntries(unpredicted));
+  console.error("  unpredicted:", unpredicted, "failed:", failures);
 }
 process.exit();

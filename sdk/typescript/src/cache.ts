@@ -15,9 +15,9 @@ import { type Field, readFields, type Schema, type TableSchema, type Type } from
 import {
   type Fields,
   isSame,
+  keyOf,
   keyText,
   pack,
-  packKey,
   setField,
   unpack,
   unpackFields,
@@ -100,8 +100,11 @@ export class Cache {
 
   /** The queries of whole rows that feed a table or a result. */
   queriesOf(rows: RowSet): CachedQuery[] {
-    const feeds = (it: Source) => !it.hasOwnResult && (it.shown === rows || it.result === rows);
-    return [...this.#sources.values()].filter(feeds);
+    const feeding: Source[] = [];
+    for (const it of this.#sources.values()) {
+      if (!it.hasOwnResult && (it.shown === rows || it.result === rows)) feeding.push(it);
+    }
+    return feeding;
   }
 
   #followSchema(table: RowSet): RowSet {
@@ -274,7 +277,7 @@ export class Cache {
     const row = unpackFields(new Reader(bytes), columns);
     if (kind === PUT && source.isSampled) return this.#write(source, `${source.rows.size}`, row);
     if (kind === PUT) {
-      return this.#write(source, keyText(packKey(indexes[0]?.columns ?? [], row)), row);
+      return this.#write(source, keyOf(indexes[0]?.columns ?? [], row), row);
     }
     source.narrow?.(row);
     this.#notes.push({ shown: source.shown, after: row });

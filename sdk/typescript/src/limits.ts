@@ -103,6 +103,8 @@ export const INTERPOLATED_VALUES = 32;
 export const MAX_PREDICTED_CALLS = 64;
 /** The function calls and turns of loops that a prediction may take, for each microsecond of its reducer's budget. */
 export const STEPS_PER_US = 1000;
+/** A larger budget counts as this, since a prediction holds up the game's frame. */
+export const MAX_PREDICTION_US = 10_000;
 /** What a read or a write counts as, and each row that a scan passes. */
 export const [IMPORT_STEPS, ROW_STEPS] = [500, 100];
 /** The steps in which the predicted reducers must be loaded. */

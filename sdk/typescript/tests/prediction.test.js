@@ -5,8 +5,9 @@ import { test } from "node:test";
 import { Clock } from "../src/clock.ts";
 import { Interpolator } from "../src/interpolator.ts";
 import { filterOfQuery, filterOfRule } from "../src/prediction/filters.ts";
-import { boundsOfSpan, END, EVERYTHING, keyOf, startingWith } from "../src/prediction/keys.ts";
+import { boundsOfSpan, END, EVERYTHING, startingWith } from "../src/prediction/keys.ts";
 import { SortedIndex } from "../src/prediction/sorted-index.ts";
+import { keyOf } from "../src/wire/values.ts";
 
 const CALLER = "7".repeat(32);
 const [owner, zone, x] = [

@@ -31,8 +31,8 @@ export class Coverage {
    * a join, it stays in the queries that have it, and enters no other.
    */
   wouldShow(rows: RowSet, key: string, row: Fields): boolean {
+    const bounds = boundsOfRow(rows.schema?.columns ?? [], row);
     return this.#cache.queriesOf(rows).some((query) => {
-      const bounds = boundsOfRow(query.table.columns, row);
       const matches = this.#filterOf(query).matches(bounds) ?? query.rows.has(key);
       return matches && this.#ruleOf(query.table)(bounds) !== false;
     });

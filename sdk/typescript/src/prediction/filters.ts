@@ -5,7 +5,8 @@
 // covered, but never takes one for covered that is not.
 
 import type { Field, TableSchema, Type } from "../wire/schema.js";
-import { type Bounds, END, isOrdered, keyOf, type Span, startingWith } from "./keys.js";
+import { keyOf } from "../wire/values.js";
+import { type Bounds, END, isOrdered, type Span, startingWith } from "./keys.js";
 
 /** Whether a condition holds for all the rows within some bounds, or for none. Otherwise it gives nothing. */
 export type Filter = (bounds: Bounds) => boolean | undefined;

@@ -1,7 +1,7 @@
 // Keys as text with one byte in each character, which sorts as the world's indexes do.
 
 import { type Field, isUnit, type Type } from "../wire/schema.js";
-import { type Fields, keyText, packKey } from "../wire/values.js";
+import { type Fields, keyOf } from "../wire/values.js";
 
 /** It is above every byte, so `key + END` comes just after all that starts with `key`. */
 export const END = "\u0100";
@@ -22,10 +22,6 @@ const WIDTHS: Partial<Record<Type["kind"], number>> = {
   ...{ u64: 8, i64: 8, timestamp: 8, duration: 8, identity: 16 },
 };
 
-export function keyOf(columns: Field[], row: Fields): string {
-  return keyText(packKey(columns, row));
-}
-
 export function startingWith(key: string): Span {
   return { from: key, to: key + END };
 }
@@ -39,9 +35,14 @@ export function isOrdered(type: Type): boolean {
 
 /** All that there is to know of one row. */
 export function boundsOfRow(columns: Field[], row: Fields): Bounds {
+  // Most of a view's queries of one table test the same column.
+  let [lastName, lastSpan] = ["", EVERYTHING];
   return (name) => {
+    if (name === lastName) return lastSpan;
     const column = columns.find((it) => it.name === name);
-    return column ? startingWith(keyOf([column], row)) : EVERYTHING;
+    lastName = name;
+    lastSpan = column ? startingWith(keyOf([column], row)) : EVERYTHING;
+    return lastSpan;
   };
 }
 

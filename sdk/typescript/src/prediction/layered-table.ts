@@ -5,9 +5,9 @@
 
 import type { RowSet } from "../rows.js";
 import type { Field, TableSchema } from "../wire/schema.js";
-import type { Fields } from "../wire/values.js";
+import { type Fields, keyOf } from "../wire/values.js";
 import type { Coverage } from "./coverage.js";
-import { boundsOfSpan, columnAt, EVERYTHING, keyOf, type Span, startingWith } from "./keys.js";
+import { boundsOfSpan, columnAt, EVERYTHING, type Span, startingWith } from "./keys.js";
 import { GiveUp } from "./program.js";
 import { byOrder, SortedIndex } from "./sorted-index.js";
 
@@ -51,11 +51,16 @@ export class LayeredTable {
 
   /** The first row with this key in an index. */
   get(index: number, key: string): Fields | undefined {
-    const span = startingWith(key);
-    const [row] = index === 0 ? [this.peek(key)] : this.scan(index, span, false);
-    const isKnown = index === 0 && this.written.has(key);
-    if (!isKnown && !(row && this.schema.indexes[index]?.unique)) this.checkCovered(index, span);
+    const row = index === 0 ? this.peek(key) : this.#first(index, startingWith(key));
+    const isKnown = row ? this.schema.indexes[index]?.unique : index === 0 && this.written.has(key);
+    if (!isKnown) this.checkCovered(index, startingWith(key));
     return row;
+  }
+
+  #first(index: number, span: Span): Fields | undefined {
+    if (this.written.size > 0) return this.scan(index, span, false).next().value;
+    const entry = this.#index(index).first(span);
+    return entry && this.cached.rows.get(entry.key);
   }
 
   /** Gives up unless every row in this part of an index is known. */
@@ -72,7 +77,7 @@ export class LayeredTable {
   }
 
   /** The rows that the client knows of. The span is of sort keys, which end in the primary key. */
-  *scan(index: number, span: Span, isBackward: boolean): Generator<Fields> {
+  *scan(index: number, span: Span, isBackward: boolean): Generator<Fields, undefined> {
     const sorted = this.#index(index);
     // The next to come is last.
     const own = [...this.written]

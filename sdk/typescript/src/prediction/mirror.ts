@@ -19,9 +19,12 @@ export class Mirror {
   refresh(predicted: (key: string) => Fields | null | undefined, notes: Note[]): void {
     const { cached, shown } = this;
     if (shown.schema !== cached.schema) shown.schema = cached.schema;
-    [shown.expected, shown.sampledAt] = [cached.expected, cached.sampledAt];
+    shown.expected = cached.expected;
+    shown.sampledAt = cached.sampledAt;
+    if (this.stale.size === 0) return;
     for (const key of this.stale) {
-      const [before, written] = [shown.rows.get(key), predicted(key)];
+      const before = shown.rows.get(key);
+      const written = predicted(key);
       const after = written === undefined ? cached.rows.get(key) : (written ?? undefined);
       // A prediction that comes true changes nothing, not even which object the row is.
       if (isSame(before, after)) continue;

@@ -8,7 +8,12 @@
 
 import type { Cache, CacheObserver } from "../cache.js";
 import { badArguments, mention } from "../errors.js";
-import { MAX_GIVE_UP_REASONS, MAX_PREDICTED_CALLS, STEPS_PER_US } from "../limits.js";
+import {
+  MAX_GIVE_UP_REASONS,
+  MAX_PREDICTED_CALLS,
+  MAX_PREDICTION_US,
+  STEPS_PER_US,
+} from "../limits.js";
 import { announce, type Note, type RowSet } from "../rows.js";
 import type { Session } from "../session/session.js";
 import { Signal } from "../signal.js";
@@ -56,12 +61,14 @@ export class Predictor implements CacheObserver {
   /** In the order in which the world will run them. */
   readonly #pending = new Set<PendingCall>();
   readonly #mirrors = new Map<RowSet, Mirror>();
-  /** What the next four are for. */
+  /** For each of the world's reducers, its number among the predicted ones, or why it has none. */
+  readonly #ids = new WeakMap<ReducerSchema, number | string>();
+  /** What the next two are for. */
   #basis: { schema: Schema; caller: string } | undefined;
   #coverage: Coverage;
   /** By name. Each is made when a prediction first uses it. */
   readonly #tables = new Map<string, LayeredTable>();
-  readonly #fittingReducers = new WeakMap<ReducerSchema, boolean>();
+  readonly #context = new DataView(new ArrayBuffer(CONTEXT_BYTES));
   #isDue = false;
   #isAnnouncing = false;
   /** Whether the cache may show calls whose replies have yet to come. */
@@ -136,27 +143,25 @@ export class Predictor implements CacheObserver {
 
   /** Returns why the call cannot be predicted, if it cannot. */
   #prepare(reducer: ReducerSchema, packed: Uint8Array): PendingCall | string {
-    const { name, parameters } = reducer;
     if (!this.#program || !this.#session.identity) return "was called before the client was ready";
-    const id = this.#program.schema.reducers.findIndex((it) => it.name === name);
-    const own = this.#program.schema.reducers[id];
-    if (!own) return "is not marked `predict`";
-    const fits = this.#fittingReducers.get(reducer) ?? isSame(own.parameters, parameters);
-    this.#fittingReducers.set(reducer, fits);
-    if (!fits) return "has changed since the bindings were written";
+    const id = this.#ids.get(reducer) ?? idOf(reducer, this.#program.schema);
+    this.#ids.set(reducer, id);
+    if (typeof id === "string") return id;
     if (this.#pending.size >= MAX_PREDICTED_CALLS) return "was behind too many unsettled calls";
 
     const { clock, identity, view } = this.#session;
     const arrivesAt = (clock.now() ?? Date.now()) + (clock.roundTripMs ?? 0) / 2;
-    const input = new Uint8Array(CONTEXT_BYTES + packed.length);
-    const context = new DataView(input.buffer);
-    context.setBigUint64(0, BigInt(`0x${identity.slice(16)}`), true);
-    context.setBigUint64(8, BigInt(`0x${identity.slice(0, 16)}`), true);
+    const context = this.#context;
+    for (let word = 0; word < 4; word++) {
+      context.setUint32(12 - 4 * word, parseInt(identity.slice(8 * word, 8 * word + 8), 16), true);
+    }
     context.setBigInt64(16, BigInt(Math.round(arrivesAt * 1000)), true);
     context.setBigUint64(24, BigInt(view.position + this.#pending.size + 1), true);
+    const input = new Uint8Array(CONTEXT_BYTES + packed.length);
+    input.set(new Uint8Array(context.buffer));
     input.set(packed, CONTEXT_BYTES);
-    const steps = Math.min(own.budgetUs ?? USUAL_BUDGET_US, 10 * USUAL_BUDGET_US) * STEPS_PER_US;
-    return { name, id, input, steps, hasRun: false };
+    const steps = Math.min(reducer.budgetUs ?? USUAL_BUDGET_US, MAX_PREDICTION_US) * STEPS_PER_US;
+    return { name: reducer.name, id, input, steps, hasRun: false };
   }
 
   #viewMoved(): void {
@@ -256,4 +261,11 @@ export class Predictor implements CacheObserver {
     if (!counts.has(text) && counts.size >= MAX_GIVE_UP_REASONS) text = "other reasons";
     counts.set(text, (counts.get(text) ?? 0) + 1);
   }
+}
+
+function idOf({ name, parameters }: ReducerSchema, { reducers }: Schema): number | string {
+  const id = reducers.findIndex((it) => it.name === name);
+  if (id < 0) return "is not marked `predict`";
+  const fits = isSame(reducers[id]?.parameters, parameters);
+  return fits ? id : "has changed since the bindings were written";
 }

@@ -110,7 +110,9 @@ export class Program {
 
   /** Returns whether the reducer succeeded, or throws `GiveUp`. */
   call(reducer: number, input: Uint8Array<ArrayBuffer>, steps: number): boolean {
-    [this.#input, this.#value, this.#steps.value] = [input, input, steps];
+    // A reducer that does not call `finish` succeeds.
+    this.#input = this.#value = input;
+    this.#steps.value = steps;
     try {
       this.#run(reducer, input.length);
       return this.#value !== undefined;

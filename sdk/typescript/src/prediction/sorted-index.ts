@@ -1,8 +1,8 @@
 // One of a cached table's indexes, in the order in which a reducer would scan it.
 
 import type { Field } from "../wire/schema.js";
-import type { Fields } from "../wire/values.js";
-import { keyOf, type Span } from "./keys.js";
+import { type Fields, keyOf } from "../wire/values.js";
+import type { Span } from "./keys.js";
 
 export interface Entry {
   /** The index's columns, and then the primary key. */
@@ -34,6 +34,12 @@ export class SortedIndex {
     if (before && after && this.#columns.every(({ name }) => before[name] === after[name])) return;
     if (before) this.#remove(this.entryOf(key, before));
     if (after) this.#add(this.entryOf(key, after));
+  }
+
+  first({ from, to }: Span): Entry | undefined {
+    const [block, place] = this.#find(from);
+    const entry = this.#blocks[block]?.[place];
+    return entry && entry.sortKey < to ? entry : undefined;
   }
 
   *scan({ from, to }: Span, isBackward: boolean): Generator<Entry> {

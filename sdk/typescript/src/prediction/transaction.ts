@@ -18,6 +18,7 @@ export type Write = [table: LayeredTable, key: string, before: Fields | null | u
 
 /** Rows never change, so each is packed once. */
 const packedRows = new WeakMap<Fields, Uint8Array>();
+const rowWriter = new Writer();
 
 export class Transaction {
   /** Those of the call that is running. */
@@ -43,7 +44,7 @@ export class Transaction {
     const write =
       (how: "insert" | "update" | "upsert") =>
       (id = 0, start = 0, length = 0) =>
-        this.#write(how, this.#table(id), program.read(start, length).slice());
+        this.#write(how, this.#table(id), program.read(start, length));
     const scan = (...values: number[]) => {
       const [out = 0, room = 0, maxRows = 0, ...cross] = values.slice(9);
       return this.#fill(this.#scan(values, cross), out, room, maxRows >>> 0);
@@ -99,7 +100,7 @@ export class Transaction {
   #write(how: "insert" | "update" | "upsert", table: LayeredTable, bytes: Uint8Array): number {
     const { name, columns, indexes, autoColumn } = table.schema;
     const row = unpackFields(new Reader(bytes), columns);
-    packedRows.set(row, bytes);
+    packedRows.set(row, bytes.slice());
     if (how !== "update" && autoColumn !== undefined && Number(row[autoColumn]) === 0) {
       throw new GiveUp(`drew an \`auto\` key of \`${name}\``);
     }
@@ -178,9 +179,9 @@ function count(rows: Iterable<unknown>, most: number): bigint {
 function packed({ schema }: LayeredTable, row: Fields): Uint8Array {
   let bytes = packedRows.get(row);
   if (!bytes) {
-    const writer = new Writer();
-    for (const { name, type } of schema.columns) pack(writer, type, row[name], name);
-    packedRows.set(row, (bytes = writer.finish()));
+    rowWriter.clear();
+    for (const { name, type } of schema.columns) pack(rowWriter, type, row[name], name);
+    packedRows.set(row, (bytes = rowWriter.finish().slice()));
   }
   return bytes;
 }

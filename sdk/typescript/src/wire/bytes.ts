@@ -4,6 +4,7 @@ import { malformed } from "../errors.js";
 
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 const encoder = new TextEncoder();
+const HEX_PAIRS = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
 export function utf8(text: string): Uint8Array {
   return encoder.encode(text);
@@ -15,7 +16,9 @@ export function isBroken(text: string): boolean {
 }
 
 export function hex(bytes: Uint8Array): string {
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  let text = "";
+  for (const byte of bytes) text += HEX_PAIRS[byte];
+  return text;
 }
 
 export class Reader {
@@ -146,6 +149,12 @@ export class Writer {
   list<T>(items: readonly T[], write: (item: T) => void): this {
     this.uint(items.length);
     for (const item of items) write(item);
+    return this;
+  }
+
+  /** Starts again, in the same memory. Giving an array its own takes longer than packing a row. */
+  clear(): this {
+    this.#length = 0;
     return this;
   }
 

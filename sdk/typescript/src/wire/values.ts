@@ -121,8 +121,8 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
       return true;
     case "identity":
       if (typeof value !== "string" || !/^[0-9a-f]{32}$/i.test(value)) return false;
-      for (let place = 0; place < 32; place += 2)
-        writer.byte(parseInt(value.slice(place, place + 2), 16));
+      for (let place = 0; place < 32; place += 8)
+        packWord(writer, 4, parseInt(value.slice(place, place + 8), 16));
       return true;
     case "option":
       writer.option(value ?? undefined, (inner) => pack(writer, type.inner, inner, path));
@@ -148,6 +148,12 @@ function tryPack(writer: Writer, type: Type, value: unknown, path: string): bool
 
 function packInteger(writer: Writer, { bytes, bias }: Integer, value: unknown): boolean {
   if (typeof value !== "bigint" && !Number.isSafeInteger(value)) return false;
+  if (typeof value === "number" && bytes < 8) {
+    const word = bias ? value + 2 ** (8 * bytes - 1) : value;
+    if (word < 0 || word >= 2 ** (8 * bytes)) return false;
+    packWord(writer, bytes, word);
+    return true;
+  }
   const bits = BigInt(value as number | bigint) + bias;
   if (bits !== BigInt.asUintN(bytes * 8, bits)) return false;
   // Shifting a `bigint` allocates, so each half is made a number first.
@@ -218,11 +224,13 @@ function isAllOptional(type: Type): boolean {
   return type.kind === "struct" && type.fields.every((it) => it.type.kind === "option");
 }
 
-/** A row's key as deltas give it: packed, except that text and bytes are escaped and ended. */
-export function packKey(columns: Field[], row: Fields): Uint8Array {
-  const writer = new Writer();
-  for (const { name, type } of columns) packKeyPart(writer, type, row[name]);
-  return writer.finish();
+const keyWriter = new Writer();
+
+/** The text of a row's key as deltas give it: packed, except that text and bytes are escaped and ended. */
+export function keyOf(columns: Field[], row: Fields): string {
+  keyWriter.clear();
+  for (const { name, type } of columns) packKeyPart(keyWriter, type, row[name]);
+  return keyText(keyWriter.finish());
 }
 
 /** A key as text with one byte in each character, which sorts as the key does. */
