@@ -17,6 +17,7 @@ for (const [how, reason, outcome] of [
   ["roll", /drew a random number/, "committed"],
   ["draw", /drew an `auto` key of `ticket`/, "committed"],
   ["peek", /read `vault` outside the view/, "committed"],
+  ["budget", /asked for its budget/, "committed"],
   ["spin", /ran for too long/, "failed"],
   ["panic", /panicked: .*astray/, "failed"],
 ]) {
@@ -38,7 +39,7 @@ for (const [how, reason, outcome] of [
 await world.reducers.open_vault.attempt({ word: "please" });
 assert.equal(world.prediction.unpredicted.get("open_vault: is not marked `predict`"), 1);
 const { calls, predicted: count } = world.prediction;
-assert.deepEqual([calls, count], [22, 15]);
+assert.deepEqual([calls, count], [26, 18]);
 
 // A call that a callback makes is predicted after the one that it hears of, and not before.
 const coins = [];

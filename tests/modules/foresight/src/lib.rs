@@ -139,6 +139,7 @@ pub fn stray(tx: &mut Tx, how: String) -> Result {
         "roll" => _ = black_box(tx.rng().random::<u8>()),
         "draw" => _ = tx.ticket().insert(Ticket { id: 0 })?,
         "peek" => _ = black_box(tx.vault().get(1)),
+        "budget" => _ = black_box(tx.budget_left()),
         "spin" => while black_box(true) {},
         "panic" => panic!("astray"),
         "grow" => _ = black_box(vec![7_u8; 600_000]),

@@ -113,6 +113,7 @@ export const stray = reducer({
     if (how === "roll") tx.random();
     if (how === "draw") tickets.insert({});
     if (how === "peek") vaults.get(1);
+    if (how === "budget") tx.budgetLeft();
     if (how === "spin") for (;;);
     if (how === "panic") throw new Error("astray");
     if (how === "grow") new Uint8Array(600_000).fill(7);
