@@ -125,3 +125,11 @@ fn a_migration_cannot_consume_a_column_that_it_never_names() {
         "reads no such column",
     );
 }
+
+#[test]
+fn only_what_clients_call_can_be_predicted() {
+    refuses(
+        quote! { #[reducer(connect, predict)] fn arrive(tx: &mut Tx) {} },
+        "only a reducer that clients call",
+    );
+}
