@@ -6,7 +6,7 @@
 //! change it, and what a node does because of a directory snapshot is logged and outlives any rebuild of the directory.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use reprise_archive::Timeline;
 use reprise_directory as directory;
@@ -16,7 +16,7 @@ use reprise_types::probe::planted;
 use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, WorldId};
 use reprise_world::World;
 
-use crate::limits::DIRECTORY_AUDIT_BYTES;
+use crate::limits::{DIRECTORY_AUDIT_BYTES, DIRECTORY_AUDIT_STEP_BYTES};
 use crate::{Config, Member};
 
 /// The worlds, the nodes, and which holds what.
@@ -28,6 +28,8 @@ pub struct DirectorySnapshot {
     /// The latest that a majority of its voters have been seen to reach.
     agreed_revision: Revision,
     tables: Arc<Tables>,
+    /// The view that was handed out before it, and the worlds that differ. Every gateway would otherwise find them anew.
+    changes: Option<(Weak<Tables>, Arc<BTreeSet<WorldId>>)>,
 }
 
 impl std::fmt::Debug for DirectorySnapshot {
@@ -48,6 +50,7 @@ impl UnauditedDirectory {
             own_revision: directory.revision(),
             agreed_revision: Revision::FIRST,
             tables: Arc::new(directory.tables().clone()),
+            changes: None,
         })
     }
 
@@ -64,7 +67,7 @@ impl UnauditedDirectory {
 }
 
 /// Audits a bounded number of bytes for each view. That is all of a directory of some hundreds of worlds. In a
-/// larger one it goes on where it left off, so that a change costs the same however many worlds there are.
+/// larger one it takes a small step from where it left off, so that a change costs the same however many worlds there are.
 /// The rows of the worlds that have changed are always checked.
 #[derive(Default)]
 pub struct DirectoryAuditor {
@@ -79,10 +82,11 @@ impl DirectoryAuditor {
             .unfinished
             .take()
             .unwrap_or_else(|| Audit::new(view.0.tables().clone()));
-        self.unfinished = audit
-            .step(DIRECTORY_AUDIT_BYTES)?
-            .is_none()
-            .then_some(audit);
+        let bytes = match view.0.tables().logical_bytes() <= DIRECTORY_AUDIT_BYTES as u64 {
+            true => DIRECTORY_AUDIT_BYTES,
+            false => DIRECTORY_AUDIT_STEP_BYTES,
+        };
+        self.unfinished = audit.step(bytes)?.is_none().then_some(audit);
         self.checksums.check(view.0.tables())?;
         Ok(view.0)
     }
@@ -93,6 +97,20 @@ impl DirectorySnapshot {
     /// that is being rebuilt and has not yet got back to where it was.
     pub fn update(&mut self, news: Self) -> Option<Self> {
         (news.stamp() >= self.stamp()).then(|| std::mem::replace(self, news))
+    }
+
+    /// Works out what differs from the view before, for all who have that one.
+    pub fn follow(&mut self, before: &Self) {
+        self.changes = Some((Arc::downgrade(&before.tables), self.changed_worlds(before)));
+    }
+
+    /// The worlds of which that view says anything different.
+    pub fn changed_worlds(&self, old: &Self) -> Arc<BTreeSet<WorldId>> {
+        match &self.changes {
+            Some((before, worlds)) if before.as_ptr() == Arc::as_ptr(&old.tables) => worlds.clone(),
+            _ if Arc::ptr_eq(&old.tables, &self.tables) => Arc::default(),
+            _ => Arc::new(directory::changed_worlds(old.tables(), self.tables())),
+        }
     }
 
     /// Its era and its position, which order directory snapshots: an accepted loss may take the position back.

@@ -99,6 +99,8 @@ pub fn frozen_pool(memory_bytes: u64) -> PoolLimits {
 
 /// How much of the directory each node audits at each change of it.
 pub(crate) const DIRECTORY_AUDIT_BYTES: usize = 128 << 10;
+/// One that is too large for that has only this much audited for each view, beside the rows that have changed.
+pub(crate) const DIRECTORY_AUDIT_STEP_BYTES: usize = 8 << 10;
 pub use reprise_directory::MAX_TEMPLATE_BYTES;
 
 /// A node takes no newcomer for this long after one of its stages was full.

@@ -82,6 +82,10 @@ pub(crate) const GATHERING_IMBALANCE: f64 = 0.96;
 pub(crate) const GATHERING_PLAYED_IMBALANCE: f64 = 0.9;
 /// Where a tolerance prices a new partner, each node counts as having so many more copies.
 pub(crate) const NOMINAL_COPIES: f64 = 24.0;
+/// A world of up to this much work has so few players that a busy primary gathers them all.
+pub(crate) const SMALL_WORLD_WORK_US_PER_S: u64 = 60_000;
+/// A played world's election costs its players a move, so one node may bear a part in this many more than another.
+pub(crate) const PLAYED_SLACK_DIVISOR: u64 = 10;
 /// What a world is expected to weigh when it is created.
 pub(crate) const NEW_WORLD: Weight = Weight {
     bytes: 64 << 20,

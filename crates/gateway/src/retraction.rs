@@ -52,7 +52,7 @@ impl Gateway {
         let wrong = std::mem::replace(&mut self.directory, agreed);
         self.with_api(|api| api.unsync_requests());
         self.leases.doubt();
-        self.expel_from_closed_worlds(&wrong);
+        self.expel_from_closed_worlds(&wrong, &self.directory.changed_worlds(&wrong));
 
         let name = |directory: &DirectorySnapshot, id| {
             directory::world(directory.tables(), id).map(|it| it.name)

@@ -28,10 +28,12 @@ impl Gateway {
         self.requests.on_listed(&old, &self.directory, self.now);
         self.routes.may_have_deleted = true;
         self.expel_revoked(&old);
-        self.expel_from_closed_worlds(&old);
-        let process = self.process.clone();
-        let mut changed = directory::changed_worlds(old.tables(), self.directory.tables());
-        changed.retain(|it| self.routes.by_world.contains_key(it));
+        let (process, changed) = (self.process.clone(), self.directory.changed_worlds(&old));
+        let routed = changed
+            .iter()
+            .filter(|it| self.routes.by_world.contains_key(it));
+        let mut changed = BTreeSet::from_iter(routed.copied());
+        self.expel_from_closed_worlds(&old, &changed);
         if directory::have_nodes_changed(old.tables(), self.directory.tables()) {
             changed.extend(self.routes.by_world.keys());
         }

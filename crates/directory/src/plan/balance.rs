@@ -1,7 +1,7 @@
-//! The moves that only even out the load: of leads, and then of copies.
+//! The moves that only even out the load.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use reprise_types::probe::reached;
 use reprise_types::{NodeId, WorldId};
@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::cells::Detour;
 use super::{Planner, without};
 use crate::Placement;
-use crate::limits::LEAST_NEWS;
 use crate::placer::Site;
 
 /// Of two, the greater gains more.
@@ -159,47 +158,9 @@ impl Planner<'_> {
         !self.survey.lately_moved.contains(&world) && !self.survey.young.contains(&world)
     }
 
-    /// Handing over the lead copies nothing, so it comes before any move.
-    pub(super) fn spread_primaries(&mut self, placements: &[&Placement]) {
-        let games = || (placements.iter()).filter(|it| it.world != WorldId::DIRECTORY);
-        let mut leads = BTreeMap::<NodeId, u64>::new();
-        for placement in games() {
-            *(leads.entry(self.survey.worlds[&placement.world].primary)).or_default() +=
-                lead_cost(placement);
-        }
-        let mut received = BTreeMap::<NodeId, u64>::new();
-
-        for placement in games() {
-            let (primary, cost) = (
-                self.survey.worlds[&placement.world].primary,
-                lead_cost(placement),
-            );
-            let count = |counts: &BTreeMap<_, _>, node| counts.get(&node).copied().unwrap_or(0);
-            let heirs = placement.goal.iter().copied().filter(|&node| {
-                self.survey.steady.contains(&node)
-                    && !self.must_empty(node)
-                    && count(&received, node) < self.survey.moves_per_node as u64
-            });
-            if let Some(heir) = heirs.min_by_key(|&node| count(&leads, node))
-                && count(&leads, heir) + cost * 3 / 2 <= count(&leads, primary)
-                && self.is_at_rest(placement)
-            {
-                *leads.entry(primary).or_default() -= cost;
-                *leads.entry(heir).or_default() += cost;
-                *received.entry(heir).or_default() += 1;
-                self.plan.hand_overs.push((placement.world, primary, heir));
-            }
-        }
-    }
-
     pub(super) fn is_at_rest(&self, placement: &Placement) -> bool {
         let is_whole = (placement.goal.iter()).all(|node| !self.survey.absent.contains(node));
         let is_ordered = || (self.plan.orders.iter()).any(|it| it.world == placement.world);
         placement.is_settled() && is_whole && !is_ordered()
     }
-}
-
-/// What leading a world is taken to cost. An idle one counts too, since it may come to be played.
-fn lead_cost(placement: &Placement) -> u64 {
-    placement.weight.work_us_per_s + LEAST_NEWS.work_us_per_s
 }

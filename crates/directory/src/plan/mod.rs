@@ -7,6 +7,7 @@ mod balance;
 mod budget;
 mod cells;
 mod gather;
+mod leads;
 mod repair;
 
 use std::cmp::Reverse;

@@ -125,6 +125,9 @@ impl Running {
         let mut directory = unchanged.map_or_else(|| self.audit(latest), Ok)?;
         let has_risen =
             (self.agreed_directory.as_ref()).is_some_and(|it| directory.adopt_revision(it));
+        if let Some(before) = self.directory.as_ref().filter(|_| has_moved) {
+            directory.follow(before);
+        }
         if has_moved || has_risen {
             self.directory = Some(directory.clone());
             let world = WorldId::DIRECTORY;

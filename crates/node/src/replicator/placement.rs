@@ -57,7 +57,7 @@ impl Replicator {
             (self.host.process.metrics).on_newest_world(newest, is_current, now.steady);
             self.tell_fleet(FleetEvent::Listed, now, effects);
             if self.placement.fresh_from.is_some() {
-                let changed = directory::changed_worlds(old.tables(), self.host.directory.tables());
+                let changed = self.host.directory.changed_worlds(&old);
                 self.add_copies(&changed, now, effects);
             }
         }

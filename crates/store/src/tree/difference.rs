@@ -7,6 +7,9 @@ use super::{Node, Tree};
 impl Tree {
     /// The entries that only one of the two has.
     pub(crate) fn difference<'a>(&'a self, other: &'a Self) -> Vec<&'a [u8]> {
+        if self.root.address() == other.root.address() {
+            return Vec::new();
+        }
         let mut sides = [vec![&self.root], vec![&other.root]];
         loop {
             let [ours, theirs] = sides

@@ -669,6 +669,24 @@ fn the_leads_of_busy_worlds_are_parted_though_each_node_leads_as_many() {
     assert_ne!(primary(1), primary(2));
 }
 
+#[test]
+fn a_node_that_returns_is_first_given_the_leads_of_played_worlds_however_many_sleep() {
+    let mut fleet = Fleet::new(3, 3, 600);
+    fleet.survey.steady = (1..=3).map(NodeId).collect();
+    for (world, observed) in &mut fleet.survey.worlds {
+        observed.primary = NodeId(1 + world.0 % 2);
+    }
+    (571..=600).for_each(|world| fleet.weigh(world, 0, 2000));
+
+    let first = Plan::draw(fleet.tables(), &fleet.survey).hand_overs;
+    assert!(!first.is_empty() && first.iter().all(|it| it.0.0 > 570));
+    fleet.settle();
+
+    let played = || fleet.survey.worlds.range(WorldId(571)..);
+    let (least, most) = fleet.range(|node| played().filter(|it| it.1.primary == node).count());
+    assert!(least >= 9 && most <= 11, "{least} to {most}");
+}
+
 /// Every world takes a twentieth of a node's memory.
 fn fleet_of_large_worlds(nodes: u64, worlds: u64) -> Fleet {
     let mut fleet = Fleet::new(nodes, 3, worlds);
