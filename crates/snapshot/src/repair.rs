@@ -20,7 +20,7 @@ impl Neighbours {
         let world = coming.label().world;
         let is_shared = |block: &Block| coming.manifest.packs.contains_key(&block.pack);
         let mut neighbours = Vec::new();
-        for index in files::list(folder)?.remove(&world).unwrap_or_default() {
+        for index in files::list_of(folder, world)? {
             match Snapshot::open(folder, world, index) {
                 Ok(snapshot) => {
                     let blocks = snapshot
