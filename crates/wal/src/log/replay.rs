@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_types::wire;
+use reprise_types::{WorldId, wire};
 
 use super::contents::Contents;
 use super::format::{EVERYTHING, Frame, Item, Link, Place};
@@ -13,13 +13,29 @@ use super::scan::Scanned;
 
 #[derive(Default)]
 pub(super) struct Replay {
+    /// The worlds that it takes, if not all.
+    share: Option<Share>,
     pub(super) contents: Contents,
     last: Option<Link>,
     /// The first frame of the earliest gap that has not been recapped.
     gap: Option<u64>,
 }
 
+/// The worlds whose ids leave `number` when divided by `of`.
+#[derive(Clone, Copy)]
+struct Share {
+    number: u64,
+    of: u64,
+}
+
 impl Replay {
+    pub(super) fn of_share(number: u64, of: u64) -> Self {
+        Self {
+            share: Some(Share { number, of }),
+            ..Self::default()
+        }
+    }
+
     /// `None` if the segment passes its checksums and makes no sense.
     pub(super) fn segment(&mut self, segment: &Scanned) -> Option<()> {
         for frame in &segment.frames {
@@ -57,7 +73,8 @@ impl Replay {
             if let Item::Life(_) = item {
                 (left_out.iter()).for_each(|&world| self.contents.forget(world));
             }
-            self.contents.apply(item, place);
+            let is_ours = |world: WorldId| self.share.is_none_or(|it| world.0 % it.of == it.number);
+            self.contents.apply_if(is_ours, item, place);
         }
         let is_forgotten = |&world: &_| self.gap.is_some() && self.contents.is_deleted(world);
         left_out.iter().all(is_forgotten).then_some(())
