@@ -53,19 +53,19 @@ impl Planner<'_> {
         self.even_out_leads(&idle, u64::MAX, &mut received);
     }
 
-    /// A primary keeps a lead unless it has more than its heir would, by one part in `slack_divisor`.
+    /// A primary keeps a lead unless it has more load than its heir would, by one part in `slack_divisor` of its leads.
     fn even_out_leads(
         &mut self,
         worlds: &[(&Placement, Cost)],
         slack_divisor: u64,
         received: &mut BTreeMap<NodeId, u64>,
     ) {
-        let mut loads = BTreeMap::<NodeId, u64>::new();
+        let (mut copies, mut leads) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::new());
         for &(placement, Cost { each, lead }) in worlds {
-            *loads
+            *leads
                 .entry(self.survey.worlds[&placement.world].primary)
                 .or_default() += lead;
-            (placement.goal.iter()).for_each(|&it| *loads.entry(it).or_default() += each);
+            (placement.goal.iter()).for_each(|&it| *copies.entry(it).or_default() += each);
         }
 
         for &(placement, Cost { lead, .. }) in worlds {
@@ -76,13 +76,14 @@ impl Planner<'_> {
                     && !self.must_empty(node)
                     && count(received, node) < self.survey.moves_per_node as u64
             });
-            let own = count(&loads, primary);
-            if let Some(heir) = heirs.min_by_key(|&node| count(&loads, node))
-                && count(&loads, heir) + lead * 3 / 2 + own / slack_divisor <= own
+            let load = |node| count(&copies, node) + count(&leads, node);
+            let slack = count(&leads, primary) / slack_divisor;
+            if let Some(heir) = heirs.min_by_key(|&node| load(node))
+                && load(heir) + lead * 3 / 2 + slack <= load(primary)
                 && self.is_at_rest(placement)
             {
-                *loads.entry(primary).or_default() -= lead;
-                *loads.entry(heir).or_default() += lead;
+                *leads.entry(primary).or_default() -= lead;
+                *leads.entry(heir).or_default() += lead;
                 *received.entry(heir).or_default() += 1;
                 self.plan.hand_overs.push((placement.world, primary, heir));
             }
