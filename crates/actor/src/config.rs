@@ -84,6 +84,10 @@ pub struct Tuning {
     pub messages_in_flight: usize,
     /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
     pub uses_express_path: bool,
+    /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
+    pub replicator_workers: u8,
+    /// They get a thread for each so many events that wait for them. Fewer take less time than waking one does.
+    pub events_per_thread: usize,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -229,6 +233,7 @@ impl Tuning {
 }
 
 impl Default for Tuning {
+    #[expect(clippy::too_many_lines, reason = "it has a line for each field")]
     fn default() -> Self {
         Self {
             ping_interval: Duration::from_millis(20),
@@ -241,6 +246,8 @@ impl Default for Tuning {
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
             uses_express_path: true,
+            replicator_workers: 1,
+            events_per_thread: 32,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,

@@ -226,8 +226,54 @@ export interface Rows<Row = Fields> {
 	columns: Field[];
 	rows: Row[];
 }
+<<<<<<< HEAD
 /** What `reprise generate` writes as the default export of `predicted.js`. */
 export type PredictedReducers = () => Uint8Array<ArrayBuffer>;
+=======
+export type Columns<Row> = {
+	readonly [Name in keyof Row]: Column<Row[Name]>;
+};
+interface Parts {
+	conditions: Condition[];
+	join?: {
+		table: string;
+		on: string;
+		conditions: Condition[];
+	};
+	order: string[];
+	limit?: number;
+}
+/** A query at a rate, to subscribe to. Its rows keep their order, and are read by `world.result`. */
+export interface Sampled<Row> {
+	readonly table: string;
+	/** It is never set, and only carries the type of the rows. */
+	readonly row?: Row;
+	toString(): string;
+}
+/** Whole rows of one table. A query never changes: each method returns another. */
+export declare class Query<Row> {
+	#private;
+	readonly table: string;
+	constructor(rows: RowSet, parts?: Parts);
+	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
+	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Rows>): Promise<Row[]>;
+	/** Keeps the rows for which a condition holds. */
+	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
+	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
+	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
+		Column<T>,
+		Column<T>
+	]): Query<Row>;
+	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
+	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
+	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
+	limit(rows: number): Query<Row>;
+	/** Has it run again after each gap, from 50 ms to an hour, if its tables have changed. */
+	every(milliseconds: number): Sampled<Row>;
+	/** The SQL. */
+	toString(): string;
+}
+>>>>>>> next
 /** The view has moved, and every row's callback has been called. */
 export interface Update {
 	position: number;
@@ -467,7 +513,7 @@ export declare class Client {
 	 * totals. They are there while the query is in the view. What this returns is kept, with its
 	 * callbacks, for as long as the client.
 	 */
-	result<Row = Fields>(sql: string): LiveResult<Row>;
+	result<Row = Fields>(sql: string | Sampled<Row>): LiveResult<Row>;
 	/** A stream of events by name, for a program without bindings. */
 	eventsOf(name: string): Events;
 	/** A reducer by name. Bindings also say what they expect it to take and return. */

@@ -4,8 +4,12 @@ import { Cache } from "./cache.js";
 import type { WorldClock } from "./clock.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
+<<<<<<< HEAD
 import { type PredictionReport, Predictor } from "./prediction/predictor.js";
 import { Query } from "./query.js";
+=======
+import { Query, type Sampled } from "./query.js";
+>>>>>>> next
 import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
 import type { Update } from "./session/view.js";
@@ -188,7 +192,7 @@ export class Client {
    * totals. They are there while the query is in the view. What this returns is kept, with its
    * callbacks, for as long as the client.
    */
-  result<Row = Fields>(sql: string): LiveResult<Row> {
+  result<Row = Fields>(sql: string | Sampled<Row>): LiveResult<Row> {
     return new Table<Row>(this.#cache.result(String(sql)));
   }
 
