@@ -1,7 +1,7 @@
 // A prediction that cannot know shows nothing and says why, and its call goes on as usual.
 
 import assert from "node:assert/strict";
-import { connect, insist, options, predicted, World } from "./rig.js";
+import { administer, connect, insist, options, predicted, Wire, World } from "./rig.js";
 
 const world = await connect();
 const { wallet, ticket } = world.tables;
@@ -72,6 +72,31 @@ for (const [predict, code, words] of [
 ]) {
   await assert.rejects(World.connect({ ...options, predict }), { code, message: words });
 }
+
+// A call that is in doubt when its link breaks is shown once and stays, whether or not it had run.
+const [wire, admin] = [new Wire(), await administer()];
+const far = await connect(wire);
+await insist(() => far.reducers.earn({ coins: 0, fails: false }));
+await insist(() => far.subscribe(far.tables.wallet, far.tables.cell));
+const steps = [];
+far.tables.wallet.predicted.onUpdate((row, before) => steps.push(row.coins - before.coins));
+for (const hasRun of [true, false]) {
+  [wire.isMute, steps.length] = [!hasRun, 0];
+  wire.hold();
+  const verdict = far.reducers.earn.attempt({ coins: 5, fails: false });
+  const earned = `SELECT * FROM wallet WHERE owner = '${far.identity}' AND coins = 5`;
+  while ((await insist(() => admin.sql(earned))).rows.length === 0);
+  wire.cut();
+  assert.deepEqual([(await verdict).outcome, steps], ["committed", [5]]);
+}
+
+// A game that writes to a row that it was shown does not end its client.
+const cell = { how: 2, id: 1, name: "", zone: 1, x: 0, y: 0 };
+await insist(() => far.reducers.put(cell));
+await insist(() => far.reducers.survey({ ...cell, how: 4 }));
+far.tables.cell.get(1).x += 0.5;
+await insist(() => far.reducers.put({ ...cell, x: 2 }));
+assert.equal(far.tables.cell.predicted.get(1).x, 2);
 
 const plain = await World.connect(options);
 await insist(() => plain.subscribe(plain.tables.wallet));

@@ -56,7 +56,22 @@ for (const size of ["small", "large", "unpredicted"]) {
     if (error) failures.set(error.message, (failures.get(error.message) ?? 0) + 1);
   }
 
-  const { calls, predicted, unpredicted } = world.prediction ?? { calls: CALLS, predicted: 0 };
+  const report = world.prediction;
+  // One after another, as unsettled calls are run again after an update.
+  times["move_to, 20 in a row"] = [];
+  for (let burst = 0; burst < 50; burst++) {
+    const { x, y } = location.predicted.get(id);
+    const verdicts = Array.from({ length: 20 }, (_, step) => {
+      const began = performance.now();
+      const verdict = world.reducers.move_to.attempt({ x: x ^ (step % 2), y });
+      times["move_to, 20 in a row"].push(performance.now() - began);
+      return verdict;
+    });
+    await Promise.all(verdicts);
+    await new Promise((resume) => setTimeout(resume, 50));
+  }
+
+  const { calls, predicted, unpredicted } = report ?? { calls: CALLS, predicted: 0 };
   const rows = Object.values(world.tables).reduce((sum, it) => sum + it.size, 0);
   console.error(
     `${size}: ${rows} rows, connected in ${connectMs.toFixed(0)} ms, ${predicted} of ${calls} predicted`,

@@ -45,6 +45,8 @@ export function show(rows) {
 
 /** The way from the nodes to one client. What it holds back is lost if it is cut. */
 export class Wire {
+  /** Whether what the client sends is lost too. */
+  isMute = false;
   #held;
   #sockets = new Set();
 
@@ -54,6 +56,10 @@ export class Wire {
         super(url);
         wire.#sockets.add(this);
         this.on("close", () => wire.#sockets.delete(this));
+      }
+
+      send(frame) {
+        if (!wire.isMute) super.send(frame);
       }
 
       addEventListener(type, listener) {
@@ -77,6 +83,7 @@ export class Wire {
   }
 
   cut() {
+    this.isMute = false;
     this.#held = undefined;
     for (const socket of this.#sockets) socket.terminate();
   }

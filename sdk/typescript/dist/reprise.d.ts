@@ -226,54 +226,8 @@ export interface Rows<Row = Fields> {
 	columns: Field[];
 	rows: Row[];
 }
-<<<<<<< HEAD
 /** What `reprise generate` writes as the default export of `predicted.js`. */
 export type PredictedReducers = () => Uint8Array<ArrayBuffer>;
-=======
-export type Columns<Row> = {
-	readonly [Name in keyof Row]: Column<Row[Name]>;
-};
-interface Parts {
-	conditions: Condition[];
-	join?: {
-		table: string;
-		on: string;
-		conditions: Condition[];
-	};
-	order: string[];
-	limit?: number;
-}
-/** A query at a rate, to subscribe to. Its rows keep their order, and are read by `world.result`. */
-export interface Sampled<Row> {
-	readonly table: string;
-	/** It is never set, and only carries the type of the rows. */
-	readonly row?: Row;
-	toString(): string;
-}
-/** Whole rows of one table. A query never changes: each method returns another. */
-export declare class Query<Row> {
-	#private;
-	readonly table: string;
-	constructor(rows: RowSet, parts?: Parts);
-	/** For the client. SQL gives a row once for each partner, and counts every one against the limit. */
-	static fetch<Row>(query: Query<Row>, ask: (sql: string) => Promise<Rows>): Promise<Row[]>;
-	/** Keeps the rows for which a condition holds. */
-	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
-	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
-	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
-		Column<T>,
-		Column<T>
-	]): Query<Row>;
-	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
-	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
-	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
-	limit(rows: number): Query<Row>;
-	/** Has it run again after each gap, from 50 ms to an hour, if its tables have changed. */
-	every(milliseconds: number): Sampled<Row>;
-	/** The SQL. */
-	toString(): string;
-}
->>>>>>> next
 /** The view has moved, and every row's callback has been called. */
 export interface Update {
 	position: number;
@@ -396,6 +350,13 @@ interface Parts {
 	order: string[];
 	limit?: number;
 }
+/** A query at a rate, to subscribe to. Its rows keep their order, and are read by `world.result`. */
+export interface Sampled<Row> {
+	readonly table: string;
+	/** It is never set, and only carries the type of the rows. */
+	readonly row?: Row;
+	toString(): string;
+}
 /** Whole rows of one table. A query never changes: each method returns another. */
 export declare class Query<Row> {
 	#private;
@@ -414,6 +375,8 @@ export declare class Query<Row> {
 	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
 	/** Keeps only the first rows. In a view, they are kept up to date. Only another limit may follow it. */
 	limit(rows: number): Query<Row>;
+	/** Has it run again after each gap, from 50 ms to an hour, if its tables have changed. */
+	every(milliseconds: number): Sampled<Row>;
 	/** The SQL. */
 	toString(): string;
 }

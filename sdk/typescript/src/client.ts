@@ -4,12 +4,8 @@ import { Cache } from "./cache.js";
 import type { WorldClock } from "./clock.js";
 import { CallError, RepriseError, type Verdict } from "./errors.js";
 import { CONNECT_TIMEOUT_MS } from "./limits.js";
-<<<<<<< HEAD
 import { type PredictionReport, Predictor } from "./prediction/predictor.js";
-import { Query } from "./query.js";
-=======
 import { Query, type Sampled } from "./query.js";
->>>>>>> next
 import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
 import type { Update } from "./session/view.js";

@@ -6,13 +6,9 @@ export { CALLER, type Column, type Condition } from "./conditions.js";
 export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
 export { type Blend, Interpolator } from "./interpolator.js";
 export { createMatch, type Match, type MatchOptions } from "./matches.js";
-<<<<<<< HEAD
 export type { PredictionReport } from "./prediction/predictor.js";
 export type { PredictedReducers } from "./prediction/program.js";
-export type { Columns, Query } from "./query.js";
-=======
 export type { Columns, Query, Sampled } from "./query.js";
->>>>>>> next
 export { readRefusal } from "./refusals.js";
 export type { Socket, SocketClass } from "./session/link.js";
 export type { Options } from "./session/session.js";

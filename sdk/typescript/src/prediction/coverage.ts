@@ -28,13 +28,15 @@ export class Coverage {
 
   /**
    * Whether a table's or a query's rows would include this one. Where its own columns do not decide that, as in
-   * a join, it stays in the queries that have it, and enters no other.
+   * a join or under a limit, it stays in the queries that have it, and enters no other.
    */
   wouldShow(rows: RowSet, key: string, row: Fields): boolean {
     const bounds = boundsOfRow(rows.schema?.columns ?? [], row);
     return this.#cache.queriesOf(rows).some((query) => {
-      const matches = this.#filterOf(query).matches(bounds) ?? query.rows.has(key);
-      return matches && this.#ruleOf(query.table)(bounds) !== false;
+      const { matches, isLimited } = this.#filterOf(query);
+      const verdict = matches(bounds);
+      if (verdict === false || this.#ruleOf(query.table)(bounds) === false) return false;
+      return (verdict && !isLimited) || query.rows.has(key);
     });
   }
 

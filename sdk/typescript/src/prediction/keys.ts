@@ -41,7 +41,12 @@ export function boundsOfRow(columns: Field[], row: Fields): Bounds {
     if (name === lastName) return lastSpan;
     const column = columns.find((it) => it.name === name);
     lastName = name;
-    lastSpan = column ? startingWith(keyOf([column], row)) : EVERYTHING;
+    try {
+      lastSpan = column ? startingWith(keyOf([column], row)) : EVERYTHING;
+    } catch {
+      // The game has written to a row that it was shown.
+      lastSpan = EVERYTHING;
+    }
     return lastSpan;
   };
 }

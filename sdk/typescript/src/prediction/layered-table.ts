@@ -36,7 +36,12 @@ export class LayeredTable {
 
   /** The cache has replaced a row. */
   follow(key: string, before: Fields | undefined, after: Fields | undefined): void {
-    for (const index of this.#indexes.values()) index.replace(key, before, after);
+    try {
+      for (const index of this.#indexes.values()) index.replace(key, before, after);
+    } catch {
+      // The game has written to a row that it was shown. That may spoil a prediction, but must not end the client.
+      this.#indexes.clear();
+    }
   }
 
   keyOf(index: number, row: Fields): string {

@@ -127,7 +127,7 @@ export class Predictor implements CacheObserver {
   ): void {
     this.#mirrors.get(rows)?.stale.add(key);
     // Rows of a new schema are not for the indexes of the old, which will be dropped.
-    const table = this.#basis?.schema === this.#cache.schema && this.#tables.get(rows.name);
+    const table = this.#checkBasis() && this.#tables.get(rows.name);
     if (table && table.cached === rows) table.follow(key, before, after);
     this.#schedule();
   }
@@ -164,6 +164,17 @@ export class Predictor implements CacheObserver {
     return { name: reducer.name, id, input, steps, hasRun: false };
   }
 
+  /** Whether the layered tables still fit the cache. Each welcome brings the schema anew, which alone is no change. */
+  #checkBasis(): boolean {
+    const [basis, { schema }] = [this.#basis, this.#cache];
+    if (basis && basis.caller === this.#session.identity && isSame(basis.schema, schema)) {
+      basis.schema = schema;
+      return true;
+    }
+    this.#basis = undefined;
+    return false;
+  }
+
   #viewMoved(): void {
     this.#isAhead ||= this.#isInDoubt;
     this.#schedule();
@@ -186,13 +197,13 @@ export class Predictor implements CacheObserver {
 
   /** Runs the calls that have not run, or else all of them over an empty layer, and shows the result. */
   #advance(startsAgain: boolean): void {
-    const [schema, caller] = [this.#cache.schema, this.#session.identity ?? ""];
-    const isStale = this.#basis?.schema !== schema || this.#basis.caller !== caller;
+    const isStale = !this.#checkBasis();
     if (startsAgain || isStale) {
       this.#markWritten();
       for (const table of this.#tables.values()) table.written.clear();
     }
     if (isStale) {
+      const [schema, caller] = [this.#cache.schema, this.#session.identity ?? ""];
       [this.#basis, this.#coverage] = [{ schema, caller }, new Coverage(this.#cache, caller)];
       this.#tables.clear();
     }
