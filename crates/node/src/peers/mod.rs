@@ -43,6 +43,7 @@ use self::assembly::Assembly;
 pub(crate) use self::assembly::Part;
 use self::cadence::{Cadence, Round, Urgency};
 use self::chunking::ChunkedMessages;
+pub(crate) use self::congestion::Load;
 pub(crate) use self::in_flight::InFlightKey;
 use self::in_flight::InFlightMessages;
 use self::lag::Lag;
@@ -245,6 +246,12 @@ impl Peers {
             is_new_stranger,
             body,
         })
+    }
+
+    /// Whether it is from the process that the link knows, and no message before it has been lost.
+    pub(crate) fn is_next(&self, envelope: &Envelope) -> bool {
+        let link = self.links.get(&envelope.from);
+        link.is_some_and(|it| it.boot == Some(envelope.boot) && it.received == envelope.previous)
     }
 
     pub(crate) fn founding(&self) -> Option<FoundingId> {
