@@ -52,10 +52,44 @@ An absent voter slows nothing either, since it may be away for days.
 
 ## Recent snapshots
 
-While the thread is over half busy, a snapshot is read back by one job for each 1.25 GiB, up to four. So up to 5 GiB, the time that one takes no longer grows with the world.
+While the thread is over half busy, a world of over 1.25 GiB is in a hurry. Its snapshot is read back by one job for each 1.25 GiB, up to four. It is written without a rest between steps,
+and the copy rests for at most 10 s before the next. The last two were added after the runs below, and **have not been timed**.
 
 | Not chosen | Why |
 |---|---|
 | Patches in between, which are not read back | It would cost fewer cores. But only a snapshot that has been read back may be lent, so a rebuild would gain nothing |
 | Those as differences from the last proven one | A leaf remembers only two generations, so one that is written in two would go out whole, at 40 times the size |
 | Reading back only the patch | It does not know the hashes of the rows that it replaces |
+
+## Measured: a miss at full size
+
+**At 1 GB,** `heavy-calls --full --gb 1 --players 2000 --seconds 15`, with everything on eight cores of a Zen 5 machine that was otherwise full. One run each, without LTO, and the pace was then corrected only before the job began.
+The two found very different paces for the same load, so they compare poorly. Scouts and snapshots shared those cores with three nodes.
+
+| | Actions a second each | Restart | Back after 15 s | Rebuild | Cold start |
+|---|---|---|---|---|---|
+| 34c6607e | 9 | 11.4 s | 24.3 | 17.0 | 5.4 |
+| With scouts and slack | 17 | 6.8 | 28.8 | 21.3 | 5.5 |
+
+The second had no wrong answer, but **52,000 misses while a voter was down or behind,** which we did not look into. The first ran out of time before it gave that figure.
+
+**At 4 GB,** `heavy-calls --full --seconds 20`, a guided build on an idle Zen 3 machine. Two runs went side by side, on 16 cores each, and both were stopped after 270 s.
+
+| | Thread | Restart |
+|---|---|---|
+| Scouts, slack and reading back switched off | 90% busy | Not back when it was stopped |
+| With them | 92% | **139 s, which misses 20** |
+
+A rebuild and a cold start were not reached, and there was no time to try each part by itself.
+
+**We had guessed that reading back was most of a snapshot's age. Here it was probably writing.** A run of 3 GB on a starved machine showed the nodes' logs. When the replica was killed, a minute after
+the world had been filled, every node's newest snapshot was still from before the end of the filling. So the restart replayed all of the play. One job writes at about 200 MB/s, and rested for half of its time.
+The scenario's usual 60 s of play give that first snapshot more time than our 20 did.
+
+## What is left
+
+- **Time it again** at 4 GB with the usual 60 s, and with each part by itself.
+- **Write a snapshot's indexes side by side.** Each has its own sweep, but they share one packer.
+- **Scout timers.** A background job's reads are as cold as the calls', and its seed still depends on its position.
+- **Fetch a newer snapshot in place of a long replay.** Most of its packs would be here already, if it came from the same peer.
+- By the formula, 20 s needs `g` of 15 s at `r` = 0.55, with loading among them. So even then the snapshot may be only about 10 s old.

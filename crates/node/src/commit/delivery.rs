@@ -113,6 +113,10 @@ impl Delivery {
         self.is_running
     }
 
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
     pub(crate) fn is_current(&self, generation: StateGeneration) -> bool {
         self.is_running && generation == self.progress.generation
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_actor::Progress;
 use reprise_types::{LogIndex, Moment};
 
 use crate::limits::{MAX_CATCH_UP_MULTIPLE, REPLAY_READINGS, SNAPSHOT_FETCH_BYTES_PER_S};
@@ -19,11 +20,20 @@ pub(super) struct Reading {
 pub(super) struct ReplayTime {
     /// From when the state was loaded, and from when each recent snapshot was begun, the oldest first.
     readings: VecDeque<Reading>,
-    /// Until then, measured time calls for no snapshot. So it keeps a copy saving for at most half of its time.
+    /// Until then, measured time calls for no snapshot. So it keeps a copy saving for at most half of its time,
+    /// unless it is in a hurry.
     rest_until: Option<Moment>,
 }
 
 impl Reading {
+    pub(super) fn of(progress: &Progress, at: Moment) -> Self {
+        Self {
+            index: progress.index,
+            measured: progress.effort.measured,
+            at,
+        }
+    }
+
     /// The world goes on during a replay. If it keeps its thread half busy, the replay takes twice as long.
     fn time_to_reach(self, later: Self) -> Duration {
         let work = later.measured.saturating_sub(self.measured);
@@ -52,8 +62,12 @@ impl ReplayTime {
     }
 
     /// The snapshot that was last begun has been written and checked.
-    pub(super) fn on_saved(&mut self, now: Moment) {
-        self.rest_until = self.readings.back().map(|began| now + now.since(began.at));
+    pub(super) fn on_saved(&mut self, now: Moment, longest_rest: Option<Duration>) {
+        let rest = |began: &Reading| {
+            now.since(began.at)
+                .min(longest_rest.unwrap_or(Duration::MAX))
+        };
+        self.rest_until = self.readings.back().map(|began| now + rest(began));
     }
 
     /// What catching up may take by the time that another snapshot is ready, which is about twice what it takes now.
@@ -139,11 +153,22 @@ mod tests {
     fn a_copy_rests_for_as_long_as_its_snapshot_took() {
         let mut time = ReplayTime::default();
         time.note(reading(0, 50));
-        time.on_saved(reading(30, 50).at);
+        time.on_saved(reading(30, 50).at, None);
 
         let reckoned = [59, 60].map(|it| time.by_next_snapshot(reading(it, 50)).as_secs());
 
         assert_eq!(reckoned, [0, 120]);
+    }
+
+    #[test]
+    fn a_copy_in_a_hurry_rests_only_so_long() {
+        let mut time = ReplayTime::default();
+        time.note(reading(0, 50));
+        time.on_saved(reading(30, 50).at, Some(Duration::from_secs(10)));
+
+        let reckoned = [39, 40].map(|it| time.by_next_snapshot(reading(it, 50)).as_secs());
+
+        assert_eq!(reckoned, [0, 80]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{Effort, Pending, Progress, Report, Response, ToExecutor, Tuning};
+use reprise_actor::{Effort, Pending, Progress, Report, ToExecutor, Tuning};
 use reprise_limits::MAX_RETRY_WAIT;
 use reprise_snapshot::{
     self as snapshot, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
@@ -16,7 +16,6 @@ use reprise_world::Frozen;
 use super::replay_time::{Reading, ReplayTime};
 use super::shards::Shards;
 use super::snapshot_store::SnapshotStore;
-use crate::commit::apply_lag::is_behind;
 use crate::commit::delivery::Delivery;
 use crate::host::DiskNeed;
 use crate::host::context::Context;
@@ -44,8 +43,6 @@ pub(super) struct Saver {
     wanted_unproven: Option<LogIndex>,
     /// Whether a majority has confirmed the state that is being frozen or written.
     is_confirmed: bool,
-    /// Whether that state keeps its thread so busy that a replay would be slow to catch up.
-    is_pressed: bool,
     /// The state has been given up, so the present job is the last.
     is_cancelled: bool,
     /// A snapshot did not confirm the state's hashes, and the fault may be the state's.
@@ -230,6 +227,10 @@ impl Saver {
             ),
             Step::Writing(ref written, since) => match written.take().transpose()? {
                 None => step,
+                Some(Written::More(writer)) if self.jobs(delivery, context) > 1 => {
+                    context.again();
+                    Step::Resting(writer)
+                }
                 Some(Written::More(writer)) => {
                     self.rest_until = Some(context.rest_after(since));
                     Step::Resting(writer)
@@ -242,7 +243,7 @@ impl Saver {
             },
             Step::Reading(snapshot, check, mut shards) => {
                 match shards
-                    .advance(self.check_jobs(context), context)
+                    .advance(self.jobs(delivery, context), context)
                     .transpose()?
                 {
                     None => Step::Reading(snapshot, check, shards),
@@ -256,11 +257,7 @@ impl Saver {
             Step::Checking(ref snapshot, ref checked) => match checked.take().transpose()? {
                 None => step,
                 Some(()) => {
-                    let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
-                    self.wanted.take_if(is_met);
-                    self.wanted_unproven.take_if(is_met);
-                    (self.previous, self.saved_bytes) = (Some(snapshot.clone()), self.frozen_bytes);
-                    self.replay_time.on_saved(context.now());
+                    self.on_checked(snapshot, delivery, context);
                     snapshot_store.add(snapshot.clone(), self.is_confirmed);
                     context.again();
                     Step::Idle
@@ -274,6 +271,16 @@ impl Saver {
                 }
             },
         })
+    }
+
+    fn on_checked(&mut self, snapshot: &Snapshot, delivery: &Delivery, context: &Context<'_>) {
+        let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
+        self.wanted.take_if(is_met);
+        self.wanted_unproven.take_if(is_met);
+        (self.previous, self.saved_bytes) = (Some(snapshot.clone()), self.frozen_bytes);
+        let is_hurried = self.jobs(delivery, context) > 1;
+        let longest_rest = is_hurried.then_some(context.tuning().snapshot_replay);
+        self.replay_time.on_saved(context.now(), longest_rest);
     }
 
     fn begin(
@@ -303,11 +310,7 @@ impl Saver {
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        let reading = Reading {
-            index: progress.index,
-            measured: progress.effort.measured,
-            at: context.now(),
-        };
+        let reading = Reading::of(progress, context.now());
         let catch_up = self.replay_time.by_next_snapshot(reading);
         let is_owed = is_new
             && (is_wanted
@@ -318,9 +321,6 @@ impl Saver {
         if !is_owed && snapshot_store.unproven().is_none() {
             return Step::Idle;
         }
-        // A copy that is catching up has more need of its cores for that.
-        self.is_pressed =
-            self.replay_time.is_busy(reading) && !is_behind(delivery, Response::TellPeers, context);
         self.replay_time.note(reading);
         self.frozen_bytes = progress.bytes;
         (self.saved, self.small_log_at) = (Some(progress.effort), None);
@@ -334,11 +334,13 @@ impl Saver {
         Step::Freezing(frozen)
     }
 
-    /// Reading a snapshot back is most of the time that one takes, and so bounds how recent the last can be. A world
-    /// that is quickly making more to replay gets more jobs for that, so that the time does not grow with its size.
-    fn check_jobs(&self, context: &Context<'_>) -> usize {
+    /// How many jobs may read back the snapshot that is being taken. With several, it is in a hurry: the world is large,
+    /// and has kept its thread so busy since it was frozen that each second of its age costs more than one to replay.
+    fn jobs(&self, delivery: &Delivery, context: &Context<'_>) -> usize {
+        let reading = Reading::of(delivery.progress(), context.now());
         let most = (context.tuning().load_jobs / 2).max(1);
-        match self.is_pressed {
+        // A copy that is catching up has more need of its cores for that.
+        match delivery.has_caught_up() && self.replay_time.is_busy(reading) {
             true => (self.frozen_bytes.div_ceil(CHECK_JOB_BYTES) as usize).clamp(1, most),
             false => 1,
         }
