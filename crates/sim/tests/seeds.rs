@@ -117,7 +117,7 @@ fn storms_keep_every_promise_and_reach_every_rare_path() {
 }
 
 /// Its tick and its calls go on until their budgets are nearly spent. Each is run again alone, and must stop at
-/// the same monster. Where the cluster begins with old binaries, the module is refused until they have gone.
+/// the same monster.
 #[test]
 fn a_game_that_sheds_work_by_its_budget_does_the_same_on_every_copy() {
     assert_all_pass(&run(&as_a_studio_would("horde"), 0..8));

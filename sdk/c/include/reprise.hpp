@@ -70,7 +70,11 @@ struct Rows {
 
     /// Each row as a tuple of its columns. There is no answer if those have other types.
     template <class... Columns> std::optional<std::vector<std::tuple<Columns...>>> as() const {
-        using Row = std::tuple<Columns...>;
+        return as_rows<std::tuple<Columns...>>();
+    }
+
+    /// The same as a table's rows, for a query with `every`. There is none once the table has gained a column.
+    template <class Row> std::optional<std::vector<Row>> as_rows() const {
         if (!type.empty() && without_names(type) != without_names(Codec<Row>::type())) return std::nullopt;
         std::vector<Row> rows(packed.size());
         for (std::size_t place = 0; place < rows.size(); place++) {

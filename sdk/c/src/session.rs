@@ -57,16 +57,7 @@ pub(crate) async fn run(
     closing: oneshot::Receiver<()>,
 ) -> Result<(), Error> {
     let (stop, mut stopped) = oneshot::channel();
-    let session = Arc::new(Mutex::new(Session {
-        mailbox: mailbox.clone(),
-        expected: config.expected,
-        updates: Updates::new(config.expected),
-        calls: BTreeMap::new(),
-        views: BTreeMap::new(),
-        queries: BTreeMap::new(),
-        trouble: None,
-        stop: Some(stop),
-    }));
+    let session = Arc::new(Mutex::new(Session::new(&mailbox, config.expected, stop)));
     // The game hears of waiting as an event, and so the first connection goes on for as long as it is told to wait.
     let (client, welcome) = Client::start(config.on_waiting(|_, _| {}), world)?;
     _ = mailbox.clock.set(client.clock().clone());
@@ -108,6 +99,19 @@ pub(crate) async fn run(
 }
 
 impl Session {
+    fn new(mailbox: &Arc<Mailbox>, expected: Expected, stop: oneshot::Sender<Error>) -> Self {
+        Self {
+            mailbox: mailbox.clone(),
+            expected,
+            updates: Updates::new(expected),
+            calls: BTreeMap::new(),
+            views: BTreeMap::new(),
+            queries: BTreeMap::new(),
+            trouble: None,
+            stop: Some(stop),
+        }
+    }
+
     /// After a panic the game's rows may lack an update, so the client stops, and says nothing more of them.
     fn guarded(&mut self, act: impl FnOnce(&mut Self) -> Result<(), Error>) {
         let acted = catch_unwind(AssertUnwindSafe(|| act(self)));
@@ -264,3 +268,35 @@ fn invocation(reducer: String, arguments: Arguments, core: &Core) -> Result<Invo
 
 /// How long a look-up of a node's name, which cannot be interrupted, may keep a client's thread from ending.
 pub(crate) const LOOKUP_LINGER: Duration = Duration::from_millis(100);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_on_the_clients_thread_closes_it_and_leaves_its_calls_unknown() {
+        let (mailbox, (stop, mut stopped)) = (Arc::<Mailbox>::default(), oneshot::channel());
+        let config = Config::new(["http://127.0.0.1:1"]);
+        let mut session = Session::new(&mailbox, config.expected, stop);
+        let mut core = Core::new(config, 1, Moment(0));
+        let call = || crate::call("dig".into(), Arguments::Packed(Vec::new()), 0);
+        session.guarded(|it| it.submit(Ticket::new(1, &mailbox), call(), &mut core, Moment(0)));
+
+        session.guarded(|_| panic!("a bug"));
+        session.guarded(|it| it.submit(Ticket::new(2, &mailbox), call(), &mut core, Moment(0)));
+        session.guarded(|it| it.hear(&Event::Disconnected(crate::closed()), &core));
+
+        let events = std::iter::from_fn(|| mailbox.take()).map(|it| it.event);
+        let expected = [
+            (EventKind::Closed, 0, Outcome::Ok),
+            (EventKind::Settled, 1, Outcome::Unknown),
+            (EventKind::Settled, 2, Outcome::Refused),
+        ];
+        assert!(
+            events
+                .map(|it| (it.kind, it.request, it.outcome))
+                .eq(expected)
+        );
+        assert_eq!(stopped.try_recv(), Ok(crate::broken()));
+    }
+}

@@ -219,6 +219,7 @@ class Player {
         if (command == "richest") return richest();
         if (command == "occupied") return occupied(words);
         if (command == "zones") return zones(query(words[0]).text);
+        if (command == "rows") return rows(query(words[0]).text);
         if (command == "results") return results();
         if (command != "count") throw std::logic_error("cannot " + command);
         auto rows = answered(world->query("SELECT COUNT(*) AS pieces FROM piece")).as<std::uint64_t>();
@@ -273,6 +274,7 @@ class Player {
             return tables.piece.where((Of::worth.gt(given) || Of::worth.lt(-1000)) && !Of::zone.among({8, 9}));
         if (name == "labels") return tables.label.join(zone, LabelColumns::tag, Of::tag);
         if (name == "champions") return tables.label.join(top, LabelColumns::tag, Of::tag);
+        if (name == "labelled") return tables.piece.join(tables.label, Of::tag, LabelColumns::tag).every({100'000});
         if (name == "tally") return tables.tally.where(TallyColumns::owner.is_caller());
         if (name == "ticks") return world->events.tick;
         if (name == "samples") return tables.sample;
@@ -470,6 +472,13 @@ class Player {
             texts.push_back(label.text);
         }
         return texts;
+    }
+
+    Words rows(const std::string &sql) const {
+        std::vector<Piece> found = world->result(sql).as_rows<Piece>().value();
+        std::vector<const Piece *> all;
+        for (const Piece &piece : found) all.push_back(&piece);
+        return by_tag(all);
     }
 
     Words zones(const std::string &sql) const {

@@ -183,6 +183,10 @@ template <class Row> class Query {
         return next;
     }
 
+    /// The same query at a rate: it is run again after each `gap`, from 50 ms to an hour, if its tables have changed.
+    /// Its rows then keep their order, and are read by this text, with `Client::result`.
+    Sql every(Duration gap) const { return Sql(*this) + " EVERY " + std::to_string(gap.microseconds / 1000) + " MS"; }
+
     operator Sql() const { return "SELECT a.*" + clauses(); }
 
   private:

@@ -77,7 +77,11 @@ fn a_built_query_may_have_a_rate() {
     place(&stage, 1, 1, 10);
     place(&stage, 2, 2, 20);
     stage.run("label", json!({"tag": 2, "text": "two"}));
-    for mut player in [Player::in_typescript(), Player::in_csharp()] {
+    for mut player in [
+        Player::in_typescript(),
+        Player::in_csharp(),
+        Player::in_cpp(),
+    ] {
         player.join(&stage, &stage.urls[0], "labelled");
         player.expect("rows labelled", "ok 2/2/20");
     }
