@@ -351,3 +351,73 @@ impl Gateway {
 fn no_longer_possible(error: &Error) -> Error {
     ErrorCode::Throttled.because(format!("a query with EVERY has failed: {}", error.message))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use reprise_query::Catalog;
+    use reprise_types::{Field, Identity, Index, Schema, Table, TableKind, Type, Visibility};
+
+    use super::*;
+
+    const WORLD: WorldId = WorldId::DIRECTORY;
+
+    /// Has each player watch a query of their own, which last read so many rows. All are then due.
+    fn watching(players: &[(u128, usize)]) -> (Sampling, Vec<Subscription>) {
+        let table = Table {
+            name: "spot".to_owned(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: vec![Field::new("id", Type::U32)],
+            indexes: vec![Index {
+                name: "by_id".to_owned(),
+                columns: vec![0],
+                unique: true,
+            }],
+            auto_increment: None,
+        };
+        let (tables, reducers) = (vec![table], Vec::new());
+        let catalog = Catalog::new(Schema { tables, reducers }.into()).unwrap();
+        let (mut sampling, mut subscriptions) = (Sampling::default(), Vec::new());
+        for (id, &(player, rows)) in (1..).zip(players) {
+            let (sql, player) = (
+                format!("SELECT * FROM spot WHERE id = {id} EVERY 1 S"),
+                Identity::guest(player),
+            );
+            let (query, watcher) = (
+                catalog.live(&sql, player).unwrap(),
+                (Ticket(id), QueryId(0), player.into()),
+            );
+            subscriptions.push(sampling.add(WORLD, watcher, query, Position(0), Moment(0)));
+            sampling.of(WORLD).series.get_mut(&id).unwrap().rows = rows;
+        }
+        sampling
+            .of(WORLD)
+            .queue_due(Moment(0) + Duration::from_secs(1));
+        (sampling, subscriptions)
+    }
+
+    fn next_round(sampling: &mut Sampling, size: usize) -> Vec<u64> {
+        let (taken, _) = sampling.of(WORLD).take_round(size);
+        taken.iter().map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn a_round_of_costly_samples_that_is_out_holds_up_only_those_of_its_size() {
+        let (mut sampling, _watched) = watching(&[(1, 1 << 30), (2, 10), (3, 100_000)]);
+        sampling.of(WORLD).queues[3].round = Some((9, Vec::new()));
+
+        let rounds = [0, 1, 2, 3].map(|size| next_round(&mut sampling, size));
+
+        assert_eq!(rounds, [vec![2], vec![3], vec![], vec![]]);
+    }
+
+    #[test]
+    fn a_player_whose_sample_came_due_after_thousands_of_anothers_is_in_the_first_round() {
+        let players = [vec![(1, 10); 3000], vec![(2, 10)]].concat();
+        let (mut sampling, _watched) = watching(&players);
+
+        assert_eq!(next_round(&mut sampling, 0)[..2], [1, 3001]);
+    }
+}

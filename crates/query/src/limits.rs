@@ -77,6 +77,9 @@ pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 pub(crate) const PLANNED_BYTES_PER_ROW_CHARGE: usize = 32;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// The rows of a box are looked up this many at a time, or as many as are found within so many entries.
+pub(crate) const CROSSED_BATCH_ROWS: usize = 8;
+pub(crate) const CROSSED_BATCH_ENTRIES: usize = 128;
 /// A strip of a box is read by an index of its own if the box is this many times as wide.
 pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
 /// The forms of strips whose indexes are remembered, and the most conjuncts that one may have.

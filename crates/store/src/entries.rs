@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use reprise_types::{IndexId, TableId};
 
 use crate::limits::SCAN_BATCH_ROWS;
-use crate::tree::{Cursor, Layout, Tree};
+use crate::tree::{Cursor, Layout, Tree, compare};
 use crate::{Direction, KeyRange, Tables};
 
 /// An entry of an index.
@@ -104,6 +104,17 @@ impl<'a> Entries<'a, '_> {
         }
     }
 
+    /// The same for several, which are looked up side by side.
+    pub fn rows_of(&self, entries: &[IndexEntry<'a>]) -> impl Iterator<Item = &'a [u8]> {
+        let rows = (self.tables.table(self.table).trees.first()).filter(|_| !self.has_rows);
+        entries.chunks(SCAN_BATCH_ROWS).flat_map(move |entries| {
+            let mut batch =
+                ArrayVec::<_, SCAN_BATCH_ROWS>::from_iter(entries.iter().map(|it| it.value));
+            rows.inspect(|it| it.get_each(&mut batch));
+            batch
+        })
+    }
+
     /// The rows of the entries that are wanted. They are looked up side by side, a few at first and then more.
     pub fn rows(
         mut self,
@@ -153,8 +164,11 @@ impl<'a> Iterator for Entries<'a, '_> {
         };
         let (key, value) = (layout.key(entry), layout.value(entry));
         let is_within = match self.direction {
-            Direction::Forward => self.range.upper().is_none_or(|upper| key < upper),
-            Direction::Backward => key >= self.range.lower(),
+            Direction::Forward => self
+                .range
+                .upper()
+                .is_none_or(|upper| compare(key, upper).is_lt()),
+            Direction::Backward => compare(key, self.range.lower()).is_ge(),
         };
         let primary_key = if self.has_rows { key } else { value };
         is_within.then_some(IndexEntry {

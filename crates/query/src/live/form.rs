@@ -66,6 +66,12 @@ impl Tallies {
         self.1 = seal_of(&self.0);
     }
 
+    /// The count, for such totals.
+    pub(super) fn rows(&self) -> u64 {
+        self.check_seal();
+        self.0[0].count
+    }
+
     pub(super) fn has_numbers_of(&self, other: &Self) -> bool {
         self.0 == other.0
     }

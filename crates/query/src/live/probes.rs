@@ -49,6 +49,8 @@ pub(super) struct Key {
 pub(super) enum Gives {
     /// The values in a column, for a subquery.
     Values(u16),
+    /// How many there are, for a subquery.
+    Count,
     /// The first rows themselves.
     Rows,
     /// Totals of these columns.
@@ -135,6 +137,7 @@ impl Key {
             Gives::Values(column) | Gives::Ranks { column, .. } => [column].into_iter().collect(),
             Gives::Rows => (0..table.columns.len() as u16).collect(),
             Gives::Totals(columns) => columns,
+            Gives::Count => ColumnSet::default(),
         };
         let order = self.rows.top.iter().flat_map(|it| &it.order);
         order.fold(given, |all, key| all.with(key.column.place))
@@ -158,7 +161,7 @@ impl Summary {
             size: filter.size(),
             bytes: FEED_BYTES + filter.bytes() + anchors.map_or(0, Anchors::bytes),
             has_rule: key.rows.has_rule(),
-            gives_values: matches!(key.gives, Gives::Values(_)),
+            gives_values: matches!(key.gives, Gives::Values(_) | Gives::Count),
         }
     }
 }

@@ -243,6 +243,23 @@ impl<'a> Since<'a> {
 }
 
 impl<'a> Undo<'a> for Since<'a> {
+    fn growth(&self, selection: &Selection, budget: &mut Budget) -> Result<i64, Error> {
+        let (net, mut growth) = (self.net_steps(&[selection], budget)?, 0);
+        let table = self.schema.table(selection.table);
+        for step in net.of(selection.table) {
+            for (row, sign) in step
+                .before
+                .map(|it| (it, -1))
+                .into_iter()
+                .chain(step.after.map(|it| (it, 1)))
+            {
+                growth +=
+                    sign * i64::from(selection.filter.admits(RowRef::new(table, row), budget)?);
+            }
+        }
+        Ok(growth)
+    }
+
     fn undo(
         &self,
         selection: &Selection,

@@ -451,20 +451,7 @@ impl Filter {
             let Self::In(column, values) = test else {
                 return None;
             };
-            let number = |cut: &Cut| match cut.datum {
-                Datum::Number(number) => u64::try_from(number).ok().filter(|&it| it < u64::MAX),
-                _ => None,
-            };
-            let least = |start: &Cut| Some(number(start)? + u64::from(start.is_after));
-            let most = |end: &Cut| number(end)?.checked_sub((!end.is_after).into());
-            let spans = (values.len() == 1).then(|| values.spans())?;
-            let range = match &spans[..] {
-                [[start, end]] if *start == Cut::FIRST => [0, most(end)?],
-                [[start, end]] if *end == Cut::LAST => [least(start)?, u64::MAX],
-                [[start, end]] => [least(start)?, most(end)?],
-                _ => return None,
-            };
-            Some((column.place, range))
+            Some((column.place, values.as_range()?))
         };
         let (one, other) = match self.conjuncts() {
             [only] => (side(only)?, side(only)?),

@@ -20,6 +20,9 @@ pub(crate) trait Undo<'a> {
         rows: &mut Vec<RowRef<'a>>,
         budget: &mut Budget,
     ) -> Result<(), Error>;
+
+    /// How many more rows it has now than it had.
+    fn growth(&self, selection: &Selection, budget: &mut Budget) -> Result<i64, Error>;
 }
 
 /// What was read to resolve something. That stays right until one of these rows comes or goes, or
@@ -131,7 +134,22 @@ impl<'a> Resolver<'a> {
         self.undone(selection, rows, budget)
     }
 
-    /// The same, given those that it has in the tables.
+    /// How many those are.
+    pub(crate) fn count(
+        &self,
+        selection: &Selection,
+        budget: &mut Budget,
+    ) -> Result<Datum<'static>, Error> {
+        let access = selection.access(self.tables.schema(), 0, &[]);
+        let count = match selection.count(&access, self.tables, budget) {
+            Some(count) => count?,
+            None => (selection.read_up_to(usize::MAX, &access, self.tables, budget)?).len() as u64,
+        };
+        let growth = (self.undo.as_ref()).map_or(Ok(0), |it| it.growth(selection, budget))?;
+        Ok(Datum::Number(count.wrapping_sub(growth as u64).into()))
+    }
+
+    /// Its rows, given those that it has in the tables.
     pub(crate) fn undone(
         &self,
         selection: &Selection,
@@ -146,6 +164,13 @@ impl<'a> Resolver<'a> {
 
     fn subquery(&mut self, subquery: &Subquery, budget: &mut Budget) -> Result<Filter, Error> {
         let (schema, column) = (self.tables.schema(), subquery.column);
+        if subquery.is_count() {
+            let rows = self.selection(&subquery.rows, budget)?;
+            let (values, has_null) = (ValueSet::list([self.count(&rows, budget)?]), false);
+            let columns = rows.filter.columns(0);
+            self.dependencies.push(Dependency { rows, columns });
+            return subquery.answered(&Found { values, has_null }, schema, budget);
+        }
         let Reading { rows, found, .. } =
             self.read(&subquery.rows, ColumnSet::default().with(column), budget)?;
         let values = rows.iter().map(|row| row.datum(column));

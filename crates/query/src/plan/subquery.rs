@@ -27,6 +27,8 @@ pub(crate) struct Subquery {
     pub(crate) rows: Selection,
     /// The column that it selects.
     pub(crate) column: u16,
+    /// If it counts its rows instead, the least and the greatest value of its subject's type.
+    counted: Option<(i128, i128)>,
     /// What it adds to that column.
     shift: i128,
     /// Set if it stands in for a live join, and so may find more values than others.
@@ -71,6 +73,18 @@ impl Subquery {
         test: Test,
         select: &Select,
     ) -> Result<Filter, Error> {
+        if let (
+            [
+                Item::One {
+                    term: Term::Count(None),
+                    ..
+                },
+            ],
+            Test::Compare(_),
+        ) = (&select.items[..], test)
+        {
+            return Self::bind_count(outer, subject, test, select);
+        }
         let (name, shift) = match (&select.items[..], test) {
             _ if select.is_grouped() || select.offset.is_some() => return Err(too_elaborate()),
             ([Item::One { term, .. }], _) => match (term, test) {
@@ -116,8 +130,42 @@ impl Subquery {
             rows,
             column: column.place,
             shift,
+            counted: None,
             is_join: false,
         })))
+    }
+
+    fn bind_count(
+        outer: &Scope<'_>,
+        subject: &Operand,
+        test: Test,
+        select: &Select,
+    ) -> Result<Filter, Error> {
+        let is_bare = select.groups.is_empty()
+            && select.order.is_empty()
+            && select.limit.or(select.offset).is_none();
+        let (Operand::Column(name), [_], true) = (subject, &select.tables[..], is_bare) else {
+            return Err(too_elaborate());
+        };
+        let subject = outer.column(name)?;
+        let counted = integer_range(without_option(&outer.field(subject).ty));
+        let counted = counted
+            .ok_or_else(|| bad_query("a count is compared with a column of whole numbers"))?;
+        let (scope, filter) = outer.bind_subquery(select)?;
+        Ok(Filter::Subquery(Arc::new(Self {
+            subject: Subject::Column(subject),
+            test,
+            rows: Selection::new(&scope.sources[0], filter),
+            column: scope.sources[0].table.indexes[0].columns[0],
+            counted: Some(counted),
+            shift: 0,
+            is_join: false,
+        })))
+    }
+
+    /// Whether it finds how many rows it has, and not their values.
+    pub(crate) fn is_count(&self) -> bool {
+        self.counted.is_some()
     }
 
     /// Holds for the rows whose `subject` is in a column of some partner. The partners' filter is on the
@@ -129,6 +177,7 @@ impl Subquery {
             rows: partners,
             column,
             shift: 0,
+            counted: None,
             is_join: true,
         }))
     }
@@ -212,6 +261,9 @@ impl Subquery {
     }
 
     fn shifted(&self, value: Datum<'static>, ty: &Type) -> [Cut; 2] {
+        if let (Datum::Number(count), Some(range)) = (&value, self.counted) {
+            return locate_integer(*count as i128, range);
+        }
         match (&value, integer_range(without_option(ty))) {
             (Datum::Number(from_least), Some(range)) => {
                 locate_integer(range.0 + *from_least as i128 + self.shift, range)
@@ -266,6 +318,7 @@ fn select_one_table(scope: &Scope<'_>, filter: Filter, side: usize) -> Result<Se
         rows: Selection::new(&scope.sources[other], filters[other].on_first_side()),
         column: link[other].place,
         shift: 0,
+        counted: None,
         is_join: false,
     }));
     let filter = Filter::all(vec![filters[side].clone(), joined]);
@@ -275,6 +328,6 @@ fn select_one_table(scope: &Scope<'_>, filter: Filter, side: usize) -> Result<Se
 fn too_elaborate() -> Error {
     bad_query(
         "a subquery selects one column, with no totals, GROUP BY or OFFSET; in a comparison it may \
-         add a whole number to that column",
+         add a whole number to that column, or be the COUNT(*) of one table",
     )
 }

@@ -272,6 +272,21 @@ impl ValueSet {
         }
     }
 
+    /// Its least and its greatest number, if it is one span of those. A greatest of `u64::MAX` stands for no bound.
+    pub(crate) fn as_range(&self) -> Option<[u64; 2]> {
+        let number = |cut: &Cut| match cut.datum {
+            Datum::Number(number) => u64::try_from(number).ok().filter(|&it| it < u64::MAX),
+            _ => None,
+        };
+        let least = |start: &Cut| Some(number(start)? + u64::from(start.is_after));
+        let most = |end: &Cut| number(end)?.checked_sub((!end.is_after).into());
+        Some(match &(self.len() == 1).then(|| self.spans())?[0] {
+            [start, end] if *start == Cut::FIRST => [0, most(end)?],
+            [start, end] if *end == Cut::LAST => [least(start)?, u64::MAX],
+            [start, end] => [least(start)?, most(end)?],
+        })
+    }
+
     /// Its values, if it is a list of numbers.
     #[inline]
     pub(crate) fn numbers(&self) -> Option<&Numbers> {

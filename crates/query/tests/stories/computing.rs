@@ -2,11 +2,11 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reprise_query::Budget;
-use reprise_types::{ErrorCode, Identity, Schema, Type, Visibility};
+use reprise_query::{Budget, History};
+use reprise_types::{ErrorCode, Identity, Position, Schema, Type, Visibility};
 use serde_json::{Value as Json, json};
 
-use crate::game::{ANN, BOB, Game, table, told};
+use crate::game::{ANN, BOB, Game, describe, table, told};
 use crate::guessing::{RULES, SHIP_INDEXES, cost, launch, sea};
 
 fn sorted(rows: Json) -> Vec<String> {
@@ -151,4 +151,31 @@ fn a_formula_pays_for_each_pass_along_a_long_value_and_needs_room_for_its_copies
     };
     let error = query.unwrap().run(game.store.tables(), budget).unwrap_err();
     assert_eq!(error.code, ErrorCode::QueryTooCostly);
+}
+
+#[test]
+fn a_live_count_in_a_subquery_is_of_visible_rows_and_can_be_resumed() {
+    let (mut game, mut history) = (Game::with_crowd(9), History::new(1 << 20));
+    game.give(1, ANN, 0);
+    game.commit();
+    let view = [game.live(
+        ANN,
+        "SELECT * FROM location WHERE x = (SELECT COUNT(*) FROM item)",
+    )];
+    let feed = game.feeds.open(view[0].clone()).unwrap();
+
+    (2..5).for_each(|id| game.give(id, ANN, 0));
+    (5..9).for_each(|id| game.give(id, BOB, 0));
+    game.give(1, BOB, 0);
+    let (changes, tables) = (game.commit(), game.store.tables());
+    history.record(Position(0), Position(1), &changes, []);
+
+    let expected = ["remove 1", "put 3"];
+    assert_eq!(
+        told(&game.feeds.advance(tables, &changes, []), feed),
+        expected
+    );
+    let past = history.since(Position(0)).unwrap();
+    let missed = past.resume(tables, &view, &mut { Budget::UNLIMITED });
+    assert_eq!(describe(&missed.unwrap()[0]), expected);
 }

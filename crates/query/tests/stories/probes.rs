@@ -45,12 +45,14 @@ const SHAPES: [&str; 22] = [
 ];
 
 /// Few queries, which many watch, so that groups move together, and part and meet.
-const SHARED_SHAPES: [&str; 10] = [
+const SHARED_SHAPES: [&str; 12] = [
     "SELECT * FROM status",
     "SELECT * FROM status WHERE hp > 5",
     "SELECT * FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)",
     "SELECT id, x FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)",
     "SELECT * FROM unit WHERE team = 1",
+    "SELECT * FROM unit WHERE x < (SELECT COUNT(*) FROM status WHERE hp > 10)",
+    "SELECT * FROM unit WHERE id >= (SELECT COUNT(*) FROM link WHERE a IN #) ORDER BY id LIMIT 3",
     "SELECT * FROM unit WHERE owner IN (SELECT owner FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?))",
     "SELECT * FROM unit WHERE name IN (SELECT name FROM unit WHERE team = (SELECT team FROM unit WHERE id = ?)) AND x < 9",
     "SELECT * FROM link WHERE a > (SELECT id - 70 FROM unit ORDER BY y LIMIT 1) AND b <> ?",
@@ -322,6 +324,44 @@ fn a_job_that_rewrites_every_ranked_row_is_followed_in_one_batch_with_an_update_
         .iter()
         .map(|(_, it)| it.last_chunk().copied().map(u64::from_be_bytes));
     assert!(counts.eq((1..=5000).map(|it| Some(99_998_u64.saturating_sub(it * 20)))));
+}
+
+#[test]
+fn ranks_that_leap_past_more_rows_than_a_batch_may_read_are_counted_on_from_their_new_neighbours() {
+    let mut game = game();
+    let put = |game: &mut Game, id: u64, x: u64| {
+        game.put(
+            "unit",
+            json!([id, x, 0, 0, null, "", viewer(id).to_string()]),
+        )
+    };
+    (0..100_000).for_each(|id| put(&mut game, id, id * 7 % 100_000));
+    game.commit();
+    game.feeds = Feeds::default().with_limits(WorkLimits::PROMPT);
+    let mut watch = |player: u64| {
+        let sql = format!(
+            "SELECT COUNT(*) FROM unit WHERE x > (SELECT x FROM unit WHERE id = {})",
+            player * 97
+        );
+        let query = game.live(viewer(player), &sql);
+        let feed = game.feeds.open(query.clone()).unwrap();
+        let loader = game.feeds.loader(feed, &query);
+        loader
+            .load(game.store.tables(), &mut { Budget::UNLIMITED })
+            .unwrap();
+        (feed, query)
+    };
+    let views = Vec::from_iter((0..400).map(&mut watch));
+    game.advance();
+
+    (0..200).for_each(|it| put(&mut game, it * 97, (it * 97 * 7 + 50_000) % 100_000));
+    let changes = game.advance();
+
+    assert_eq!(changes.overrun(), []);
+    for (feed, query) in &views[..200] {
+        let loaded = query.load(game.store.tables(), &mut { Budget::UNLIMITED });
+        assert_eq!(changes.get(*feed), Some(&loaded.unwrap()[..]));
+    }
 }
 
 #[test]

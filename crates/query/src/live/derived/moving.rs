@@ -24,7 +24,7 @@ use crate::live::audit::check;
 use crate::live::probes::{Gives, Key, Ladder, Place, ProbeId};
 use crate::live::replay::Replay;
 use crate::live::{FeedId, Feeds};
-use crate::plan::{Resolver, Selection};
+use crate::plan::{Cut, Resolver, Selection};
 
 /// The rows that some feeds showed before the batch. They have left their lists.
 type LeftLists = FxHashMap<FeedId, Vec<Place>>;
@@ -265,14 +265,20 @@ impl Feeds {
             return Ok(());
         };
 
+        let (key, rung) = Ladder::place_of(&rows).filter(|_| form.is_count()).unzip();
         if let Some(End::Totals(probe, old)) = &self.derived.bound[&id].end {
             check(self.derived.adds_up(id, *probe, old), "binding");
+            let place = key.as_ref().zip(rung.as_ref());
+            let shortcut = place.and_then(|it| self.nearest_rank(id, it));
+            let (from, lead) = shortcut.unwrap_or((id, 0));
+            let Some(End::Totals(_, start)) = &self.derived.bound[&from].end else {
+                unreachable!("it has totals");
+            };
             let routes = &mut self.derived.routes;
-            let growth = form.add_up_difference([old, &rows], routes, tables, budget)?;
+            let mut growth = form.add_up_difference([start, &rows], routes, tables, budget)?;
+            growth.count(lead);
             self.change_totals(id, |_, tallies| *tallies = tallies.plus(&growth));
         }
-        let place = Ladder::place_of(&rows).filter(|_| form.is_count());
-        let (key, rung) = place.unzip();
         let key = key.unwrap_or_else(|| Key {
             rows: rows.clone(),
             gives: Gives::Totals(form.totalled_columns()),
@@ -290,6 +296,26 @@ impl Feeds {
             kept.ladder.insert(id, rung);
         }
         Ok(())
+    }
+
+    /// A rank that leaps is counted on from that of whoever is nearest to where it lands, and not over all the rows
+    /// that it has passed. Returns that feed, and how far its count is above this one's.
+    fn nearest_rank(&self, id: FeedId, (key, rung): (&Key, &Cut)) -> Option<(FeedId, isize)> {
+        let probe = self.derived.probes.find(key)?;
+        let (_, nearest) = self
+            .derived
+            .probes
+            .get(probe)
+            .kept
+            .ladder
+            .neighbours(rung)
+            .min()?;
+        let [own, theirs] = [id, nearest].map(|it| self.known_totals(it).map(|it| it.rows()));
+        let Some(End::Totals(_, rows)) = &self.derived.bound[&nearest].end else {
+            unreachable!("it has totals");
+        };
+        check(self.derived.adds_up(nearest, probe, rows), "binding");
+        Some((nearest, theirs?.wrapping_sub(own?) as isize))
     }
 
     /// Takes a feed from the rows that it showed before the batch to those of its new list.

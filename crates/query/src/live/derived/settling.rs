@@ -51,6 +51,11 @@ pub(super) fn read(
         Resolver::pay_for_keeping(values.clone(), budget)?;
         kept.values = Some(Values::new(values));
     }
+    if key.gives == Gives::Count {
+        kept.values = Some(Values::new(
+            [resolver.count(&key.rows, budget)?].into_iter(),
+        ));
+    }
     Ok((kept, edge))
 }
 
@@ -133,10 +138,11 @@ impl Feeds {
                 .probes
                 .try_get(id)
                 .filter(|it| it.gives_values());
-            let Some(Gives::Values(column)) = probe.map(|it| it.key.gives) else {
-                continue;
+            let has_changed = match probe.map(|it| it.key.gives) {
+                Some(Gives::Values(column)) => self.settle_column(id, column, batch),
+                Some(_) => self.settle_count(id),
+                None => continue,
             };
-            let has_changed = self.settle_column(id, column, batch);
             let feeds = self.derived.probes.get(id).feeds.iter().copied();
             let changed = feeds.clone().take_while(|_| has_changed);
             stale.inputs.extend(changed.map(|it| (it, id)));
@@ -174,6 +180,30 @@ impl Feeds {
         self.open.charge(probe.payer(), work);
         self.renew_lease(id);
         has_changed
+    }
+
+    /// Says the same.
+    fn settle_count(&mut self, id: ProbeId) -> bool {
+        let probe = self.derived.probes.get_mut(id);
+        let hits = std::mem::take(&mut probe.hits);
+        let growth = hits
+            .iter()
+            .map(|it| i128::from(it.has) - i128::from(it.had))
+            .sum();
+        let count = probe
+            .values()
+            .found()
+            .values
+            .numbers()
+            .and_then(|it| it.first());
+        let counts = count.and_then(|&old| Some([(old, -1), (old.checked_add_signed(growth)?, 1)]));
+        check(counts.is_some(), "count");
+        let counts = counts.into_iter().flatten();
+        (probe.values_mut()).apply(
+            counts
+                .map(|(count, sign)| (Datum::Number(count), sign))
+                .collect(),
+        )
     }
 
     /// Settles the rest.

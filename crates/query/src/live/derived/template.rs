@@ -105,7 +105,10 @@ impl Stage {
     fn of(rows: &Selection, stages: &mut Vec<Option<(Self, Gives)>>, keys: &mut Vec<Key>) -> Self {
         let mut inputs = SmallVec::new();
         for subquery in rows.filter.subqueries() {
-            let (rows, gives) = (&subquery.rows, Gives::Values(subquery.column));
+            let (rows, gives) = match subquery.is_count() {
+                true => (&subquery.rows, Gives::Count),
+                false => (&subquery.rows, Gives::Values(subquery.column)),
+            };
             let stage =
                 (rows.filter.has_subqueries()).then(|| (Self::of(rows, stages, keys), gives));
             if stage.is_none() {

@@ -50,6 +50,20 @@ impl Ladder {
         self.0.contains(&(rung, feed))
     }
 
+    /// The feeds on the rungs next to this one, each with about how far away that is.
+    pub(in crate::live) fn neighbours(&self, rung: &Cut) -> impl Iterator<Item = (u64, FeedId)> {
+        let place = (rung.clone(), FeedId(0));
+        let (below, above) = (
+            self.0.range(..place.clone()).next_back(),
+            self.0.range(place..).next(),
+        );
+        let distance = |other: &Cut| other.datum.rank().abs_diff(rung.datum.rank());
+        below
+            .into_iter()
+            .chain(above)
+            .map(move |(other, feed)| (distance(other), *feed))
+    }
+
     /// How each count grows, unless it does not, when rows with these values are counted in or out.
     pub(in crate::live) fn sweep(
         &self,
