@@ -280,33 +280,6 @@ fn a_watcher_who_has_read_too_much_keeps_no_sample_from_the_others() {
     assert_eq!(rig.catch_up(), [Heard::Samples(vec![false, true])]);
 }
 
-#[test]
-fn a_sample_that_is_too_large_for_its_round_is_stopped_and_the_next_is_taken() {
-    let mut rig = Rig::with_mischief();
-    (0..200).for_each(|_| drop(rig.write(1)));
-    let [large, small] = ["", "LIMIT 1"].map(|it| format!("SELECT * FROM note {it} EVERY 1 S"));
-    assert_eq!(rig.watch(&large, None), [Heard::Watching]);
-    let ((catalog_version, catalog), viewer) = (rig.catalog.clone().unwrap(), rig.viewer);
-    let request = |sql: &str| SampleRequest {
-        query: catalog.live(sql, viewer).unwrap(),
-        payers: vec![viewer.into()],
-        last: None,
-        wants_whole: true,
-    };
-
-    for (most_rows, is_taken) in [(100, false), (1000, true)] {
-        rig.inbox
-            .push_back(ViewEvent::Local(ToViews::Sample(SampleRound {
-                gateway: GatewayId(0),
-                number: 1,
-                catalog_version,
-                most_rows,
-                requests: vec![request(&large), request(&small)],
-            })));
-        assert_eq!(rig.catch_up(), [Heard::Samples(vec![is_taken, true])]);
-    }
-}
-
 fn note(length: usize) -> Action {
     Action::Invoke(Invocation {
         reducer: "write".into(),

@@ -137,6 +137,9 @@ pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
 /// A join keeps the feeds that it has found for a changed row if they are this many, up to so many in a batch.
 pub(crate) const LEAST_KEPT_CANDIDATES: usize = 3;
 pub(crate) const MAX_KEPT_CANDIDATES: usize = 4 << 20;
+/// A join that moves looks its partners up by value if its own table has had no more changes than this, and that leaves no more values.
+pub(crate) const MAX_NARROWING_CHANGES: usize = 16;
+pub(crate) const MAX_NARROWING_VALUES: usize = 64;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use reprise_actor::{Effect, GatewayId, LaneId, Ticket, ToViews, Tuning, ViewEvent};
+use reprise_actor::{
+    Effect, GatewayId, LaneId, SampleRequest, SampleRound, Ticket, ToViews, Tuning, ViewEvent,
+};
 use reprise_query::FeedId;
 use reprise_types::Identity;
 use reprise_types::protocol::delta::{self, Operation};
@@ -280,6 +282,35 @@ fn a_view_that_cannot_be_resumed_is_sent_its_events_and_only_the_rows_that_diffe
     assert_eq!(rig.catch_up(), [Heard::KeptWithEvents(vec![0, 2])]);
     let sent = rig.view.iter().map(|it| delta::operations(&it.1).count());
     assert_eq!(Vec::from_iter(sent), [0, 1, 1]);
+}
+
+#[test]
+fn a_sample_that_is_too_large_for_its_round_is_stopped_and_the_next_is_taken() {
+    let mut rig = Rig::with_mischief();
+    (0..200).for_each(|_| drop(rig.write(1)));
+    let [large, small] = ["", "LIMIT 1"].map(|it| format!("SELECT * FROM note {it} EVERY 1 S"));
+    assert_eq!(rig.watch(&large, None), [Heard::Watching]);
+    let ((catalog_version, catalog), viewer) = (rig.catalog.clone().unwrap(), rig.viewer);
+    let request = |sql: &str| SampleRequest {
+        query: catalog.live(sql, viewer).unwrap(),
+        payers: vec![viewer.into()],
+        last: None,
+        wants_whole: true,
+    };
+
+    for (most_rows, is_taken) in [(100, false), (1000, true)] {
+        let round = ToViews::Sample(SampleRound {
+            gateway: GatewayId(0),
+            number: 1,
+            catalog_version,
+            most_rows,
+            requests: vec![request(&large), request(&small)],
+        });
+        assert_eq!(
+            rig.tell_views(round),
+            [Heard::Samples(vec![is_taken, true])]
+        );
+    }
 }
 
 #[test]

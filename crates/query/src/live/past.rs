@@ -268,13 +268,7 @@ impl Past {
         budget: &mut Budget,
     ) -> Result<Vec<(Time, Step<'_>)>, Error> {
         let (id, mut places) = (selections[0].table, Vec::new());
-        let changes: usize = self
-            .tables
-            .get(&id)
-            .into_iter()
-            .flatten()
-            .map(|it| it.len())
-            .sum();
+        let changes = self.changes(id);
         for selection in selections.iter().filter(|_| changes > 0) {
             let anchors = || Anchors::of(selection, 0, schema.table(id), Detail::Combined);
             let anchors = (changes > MAX_UNSEARCHED_CHANGES || selection.has_rule())
@@ -312,6 +306,16 @@ impl Past {
             changes.search(schema.table(table), by, after, budget, found)?;
         }
         Ok(())
+    }
+
+    /// How many it keeps of a table's. Some may be from before its start.
+    pub(super) fn changes(&self, table: TableId) -> usize {
+        self.tables
+            .get(&table)
+            .into_iter()
+            .flatten()
+            .map(|it| it.len())
+            .sum()
     }
 
     pub(super) fn has_changes(&self, table: TableId) -> bool {

@@ -12,11 +12,13 @@ use reprise_types::{Error, IndexId, Schema, probe};
 use rustc_hash::FxHashSet;
 
 use super::outbox::Outbox;
-use super::query::{OUTPUT, PARTNER};
+use super::query::{Definition, Link, OUTPUT, PARTNER};
 use super::segment::Time;
+use super::semijoin::is_unique;
 use super::step::NetSteps;
 use super::{FeedId, LiveQuery, Past};
 use crate::Budget;
+use crate::limits::{MAX_NARROWING_CHANGES, MAX_NARROWING_VALUES};
 use crate::plan::{
     Column, Dependency, Filter, Resolver, Routes, RowRef, Selection, Undo, ValueSet,
 };
@@ -71,8 +73,11 @@ impl<'a> Replay<'a> {
         (routes, outbox): (&mut Routes, &mut Outbox),
         budget: &mut Budget,
     ) -> Result<(), Error> {
+        let narrowed = self.narrowed([old, new], routes, budget)?;
+        let [old, new] = narrowed.as_ref().map_or([old, new], <[_; 2]>::each_ref);
         let mut partners = None;
         let new = self.without_join((new, Time::NOW), &mut partners, routes, budget)?;
+        partners.take_if(|_| narrowed.is_some());
         let old = self.without_join((old, self.past.from), &mut partners, routes, budget)?;
         let (old, new) = (&old, &new);
         let leaving = routes.read_except([old, new], self.tables, budget)?;
@@ -139,6 +144,62 @@ impl<'a> Replay<'a> {
             start = end;
         }
         Ok(())
+    }
+
+    /// Two joins that differ only in their partners, cut down to the values under which their rows can differ: those of the
+    /// partners that one lacks, and of the rows that have changed. That spares reading all of their partners, unless many have.
+    fn narrowed(
+        &mut self,
+        [old, new]: [&LiveQuery; 2],
+        routes: &mut Routes,
+        budget: &mut Budget,
+    ) -> Result<Option<[LiveQuery; 2]>, Error> {
+        let (output, schema) = (new.side(OUTPUT), self.tables.schema());
+        let is_suited = |link: &&Link| {
+            old.link() == Some(link)
+                && old.side(OUTPUT) == output
+                && !old.sides().chain(new.sides()).any(Selection::has_rule)
+                && is_unique(schema.table(link[PARTNER].table), link[PARTNER].column)
+                && self.past.changes(output.table) <= MAX_NARROWING_CHANGES
+                && new.access(PARTNER).merit >= new.access(OUTPUT).merit
+        };
+        let Some(link) = new.link().filter(is_suited) else {
+            return Ok(None);
+        };
+        let partners = [old, new].map(|it| it.side(PARTNER));
+        let [had, has] = partners.map(|it| it.with_filter(it.filter.on_first_side()));
+        let mut values = Vec::new();
+        for ends in [[&had, &has], [&has, &had]] {
+            let rows = routes.read_except(ends, self.tables, budget)?;
+            values.extend(rows.iter().map(|it| it.datum(link[PARTNER].column)));
+        }
+        for (side, selections) in [(PARTNER, &[&had, &has][..]), (OUTPUT, &[output])] {
+            let (table, end) = (schema.table(link[side].table), link[side]);
+            for step in self
+                .since(self.past.from)
+                .net_steps(selections, budget)?
+                .of(end.table)
+            {
+                for row in [step.before, step.after].into_iter().flatten() {
+                    let row = RowRef::new(table, row);
+                    if selections.iter().any(|it| it.filter.accepts(row)) {
+                        values.push(row.datum(end.column));
+                    }
+                }
+            }
+        }
+        if values.len() > MAX_NARROWING_VALUES {
+            return Ok(None);
+        }
+        let (side, place) = (PARTNER, link[PARTNER].column);
+        let among = Filter::among(Column { side, place }, ValueSet::list(values));
+        Ok(Some(partners.map(|it| {
+            let partners = it.with_filter(Filter::all(vec![it.filter.clone(), among.clone()]));
+            LiveQuery::new(
+                schema,
+                Definition::new(output.clone(), Some((partners, *link)), None),
+            )
+        })))
     }
 
     /// A selection that had the same rows as a plain query at some time. A join is replaced by a
