@@ -5,7 +5,14 @@ use std::time::Duration;
 
 /// The columns, constants and operators in all of a report's formulas.
 pub const MAX_REPORT_TERMS: usize = 256;
-/// Evaluating this many of those costs as much as reading a row.
+/// Those in all of a player's, with their conditions...
+pub const MAX_PLAYERS_TERMS: usize = 512;
+/// ...where a text counts as one more for each this many bytes...
+pub(crate) const TEXT_BYTES_PER_TERM: usize = 256;
+/// ...and no numeral is longer than this. One that is not a plain integer counts as so much of a plan, for its time.
+pub(crate) const MAX_PLAYERS_NUMERAL_BYTES: usize = 48;
+pub(crate) const PLAN_BYTES_PER_DECIMAL: usize = 2 << 10;
+/// Evaluating this many operations costs as much as reading a row.
 pub(crate) const OPERATIONS_PER_ROW_CHARGE: usize = 16;
 /// A box is found for a radius that has up to this many, and whose numbers are small enough for floats to be off by far less than one.
 pub(crate) const MAX_RADIUS_PIECES: usize = 64;

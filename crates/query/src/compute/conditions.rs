@@ -7,7 +7,7 @@ use reprise_types::{Error, Field, Type};
 use super::{Binder, Bound, Step, Term, is_float, is_integer};
 use crate::bad_query;
 use crate::plan::{is_comparable, without_option};
-use crate::sql::{Comparison, Condition, Literal};
+use crate::sql::{Comparison, Condition, Literal, Piece};
 
 impl Binder<'_> {
     pub(crate) fn condition(&mut self, condition: &Condition) -> Result<Term, Error> {
@@ -24,6 +24,11 @@ impl Binder<'_> {
                 let formula = subject.formula();
                 self.scope
                     .spend(list.len() * formula.len() * size_of::<Step>())?;
+                self.scope.count_terms(&formula, list.len())?;
+                for literal in list {
+                    self.scope
+                        .count_terms(&[Piece::Literal(literal.clone())], 1)?;
+                }
                 let subject = self.bound(&formula)?;
                 let equals = |it: &Literal| {
                     self.comparison(

@@ -153,6 +153,7 @@ impl<'a> Binder<'a> {
     }
 
     fn bound(&mut self, formula: &[Piece]) -> Result<Bound, Error> {
+        self.scope.count_terms(formula, 1)?;
         let mut stack = Vec::new();
         for piece in formula {
             let mut pop = || stack.pop().expect("operands come before their operator");

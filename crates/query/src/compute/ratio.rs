@@ -10,6 +10,9 @@ use super::{Step, Term};
 use crate::plan::{integer_range, without_option};
 use crate::sql::{Comparison, Floor, Literal, SqlType, whole_multiple};
 
+/// Those of the greatest `i128`.
+const MAX_DIGITS: usize = i128::MAX.ilog10() as usize + 1;
+
 /// Each way of making one gives `None` if the numerator might not fit in an `i128`.
 #[derive(Clone)]
 pub(super) struct Ratio {
@@ -35,6 +38,14 @@ impl Ratio {
             return Some(Self::constant(1, 1));
         }
         let numeral = numeral(literal).filter(|_| !stands_for_several(literal))?;
+        // Each try below takes time in the square of the digits, and so many make no multiple that fits.
+        let digits = numeral
+            .split(['e', 'E'])
+            .next()?
+            .trim_matches(['+', '-', '0', '.']);
+        if digits.bytes().filter(u8::is_ascii_digit).count() > MAX_DIGITS {
+            return None;
+        }
         let mut denominators = std::iter::successors(Some(1_i128), |it| {
             it.checked_mul(10).filter(|_| !is_rounded(literal))
         });

@@ -14,8 +14,11 @@ use super::subquery::{Test, check_comparable};
 use super::{
     Column, ColumnSet, Cover, Cut, Datum, Filter, Pattern, Subquery, ValueSet, without_option,
 };
-use crate::limits::{MAX_PLAN_BYTES, PLAN_BYTES_PER_PART};
-use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Select, SqlType};
+use crate::limits::{
+    MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS, PLAN_BYTES_PER_DECIMAL,
+    PLAN_BYTES_PER_PART, TEXT_BYTES_PER_TERM,
+};
+use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Piece, Select, SqlType};
 use crate::{Catalog, bad_query};
 
 /// One of a query's tables.
@@ -48,6 +51,8 @@ pub(crate) struct Scope<'a> {
     parameters: Rc<RefCell<BTreeMap<usize, SqlType>>>,
     /// The memory of all that has been bound for the query, in this scope or another.
     footprint: Rc<Cell<usize>>,
+    /// Likewise, the terms of all its formulas.
+    terms: Rc<Cell<usize>>,
 }
 
 impl<'a> Source<'a> {
@@ -75,6 +80,7 @@ impl<'a> Scope<'a> {
             is_predicate: false,
             parameters: Rc::default(),
             footprint: Rc::default(),
+            terms: Rc::default(),
         }
     }
 
@@ -91,6 +97,35 @@ impl<'a> Scope<'a> {
                 "with its tables' rules and its columns' types, the query would take over \
                  {MAX_PLAN_BYTES} bytes to plan"
             )));
+        }
+        Ok(())
+    }
+
+    /// Counts a formula that is about to be bound so many times. Exact decimals take time in the square of its length,
+    /// and of a numeral's, and a gateway plans for everyone on one thread. So a player's must be short.
+    pub(crate) fn count_terms(&self, formula: &[Piece], times: usize) -> Result<(), Error> {
+        if self.viewer.is_owner() {
+            return Ok(());
+        }
+        for piece in formula {
+            let text = match piece {
+                Piece::Literal(literal) => literal.text().unwrap_or_default(),
+                _ => "",
+            };
+            let is_numeral = text.parse::<f64>().is_ok();
+            self.terms
+                .update(|it| it + times * (1 + text.len() / TEXT_BYTES_PER_TERM));
+            if self.terms.get() > MAX_PLAYERS_TERMS
+                || is_numeral && text.len() > MAX_PLAYERS_NUMERAL_BYTES
+            {
+                return Err(bad_query(format!(
+                    "a player's query computes with at most {MAX_PLAYERS_TERMS} terms, and numbers of \
+                     {MAX_PLAYERS_NUMERAL_BYTES} characters"
+                )));
+            }
+            if is_numeral && text.parse::<i64>().is_err() {
+                self.spend(times * PLAN_BYTES_PER_DECIMAL)?;
+            }
         }
         Ok(())
     }
@@ -122,6 +157,7 @@ impl<'a> Scope<'a> {
             reader: self.reader,
             is_subquery: true,
             parameters: self.parameters.clone(),
+            terms: self.terms.clone(),
             footprint: self.footprint.clone(),
             ..Self::new(self.catalog, self.viewer)
         }

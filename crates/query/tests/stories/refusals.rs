@@ -120,7 +120,18 @@ fn hostile_text_is_refused() {
             "subqueries",
         ),
         ("x=1 OR ".repeat(2_000), "comparisons"),
-        (format!("x = {}'a'", "1+".repeat(8_000)), "number"),
+        (format!("x = {}1", "1+".repeat(8_000)), "at most 512 terms"),
+        (format!("x*1.5+{}1 > 0", "x+".repeat(8_000)), "512 terms"),
+        (format!("x+1 IN ({}1)", "1.5,".repeat(1_000)), "512 terms"),
+        (
+            format!("x+1=2 OR 1.{} IN (1, 2)", "1".repeat(14_000)),
+            "48 characters",
+        ),
+        (format!("x+1 = '1.{}'", "1".repeat(14_000)), "48 characters"),
+        (
+            vec![format!("x = (SELECT {}1 FROM location)", "x+".repeat(99)); 4].join(" OR "),
+            "512 terms",
+        ),
         (format!("x IN ({}1)", "1,".repeat(8_000)), "split it up"),
         (
             format!("x = {}.5", "9".repeat(16_000)),
