@@ -98,3 +98,7 @@ Within a size, players take turns by self-clocked fair queueing. A shared series
 The refusal is now excused only if the model's own result was over that limit since the client asked.
 
 **Left:** many guests have a turn each, so a crowd of them lengthens a size's rounds as a crowd of honest players would. All sizes share the node's threads for jobs.
+
+**A fourth risk was missed at first: planning.** The binder of formulas had only ever met administrators. Timing fourteen hostile texts of 16 kB found a sum of 8,000 terms with one decimal that took 8 s,
+and a numeral of 14,000 digits in an `IN` of 1,000 values that took 100 s, on the gateway's thread. A player's query now has at most 512 terms, and numerals of 48 characters. The worst that we could then write took 20 ms on a loaded machine, and its plan's size is charged for that.
+The long numeral is now passed over for everyone. An administrator can still write the long sum.

@@ -85,3 +85,15 @@ The parts of the first step were built together, and were not timed one by one.
 
 - That planning was the cost. Routes were not even in use at first, since a merit was compared with one that counted an empty order as served. Only a profile showed it, and a test now counts the routes.
 - That two megabytes of writing between batches stood for a real node. It stands for a quiet one with a large cache of its own.
+
+## At ten times the rows
+
+Two shapes still grew with the table. Each pair below is one run, side by side, on a loaded machine.
+
+| Shape | Why | The rule now | µs before, after |
+|---|---|---|---|
+| Ranks under a job | A score that is halved passed 12,500 rows, and its own rank counted them all | It is counted on from the nearest other rank on its ladder, whose count is known | 313, 51 |
+| Avatars in a following box | The whole box was read at each step, and an index on `(x, y)` has 1,500 entries across it | A box's entries are tested as plain numbers, and its rows looked up side by side | 207, 170 |
+| The same | | If few of the join's own rows have changed, only the values that can differ are looked up | 165, 97; and in a quieter minute 89, 77 |
+
+The last gains nothing in a sparse world, where it took 49 µs against 48, and does not apply under rules. A join still changes over to a new feed at each move, and is the costliest shape for what it sends.
