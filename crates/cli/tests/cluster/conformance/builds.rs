@@ -31,7 +31,51 @@ pub(super) fn csharp_player() -> Command {
     command
 }
 
-fn generate(language: &str) -> PathBuf {
+/// The folder of the library for C and C++, which Cargo builds beside this program.
+fn c_library_folder() -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name("")
+}
+
+/// Builds a program under AddressSanitizer, which also watches the library's heap, and reports leaks at the exit.
+pub(super) fn build_sanitized(compiler: &str, standard: &str, source: &str, folder: &Path) {
+    let library = c_library_folder();
+    run(Command::new(compiler)
+        .current_dir(folder)
+        .args([
+            standard,
+            "-fsanitize=address,undefined",
+            "-fno-sanitize-recover=all",
+            "-pthread",
+        ])
+        .args([
+            "-Wall",
+            "-Wextra",
+            "-Wpedantic",
+            "-Wconversion",
+            "-Werror",
+            "-I.",
+        ])
+        .arg(format!("-I{}", repository("sdk/c/include").display()))
+        .arg(repository(source))
+        .arg(library.join("libreprise_c.so"))
+        .arg(format!("-Wl,-rpath,{}", library.display()))
+        .args(["-o", "program"]));
+}
+
+pub(super) fn cpp_player() -> Command {
+    let folder = built_once("cpp-player", |folder| {
+        generate_into(folder, "cpp");
+        build_sanitized(
+            "g++",
+            "-std=c++17",
+            "tests/conformance/cpp/player.cpp",
+            folder,
+        );
+    });
+    Command::new(folder.join("program"))
+}
+
+pub(super) fn generate(language: &str) -> PathBuf {
     // Tests that run side by side can have the same process id.
     let name = format!("bindings/{:016x}", rand::random::<u64>());
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
@@ -80,7 +124,7 @@ fn every_client_lists_every_error_code_in_order() {
     }
 }
 
-/// All three players are compiled against these bindings.
+/// All the players are compiled against these bindings.
 #[test]
 fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reducers() {
     let read = |language, file| fs::read_to_string(generate(language).join(file)).unwrap();
@@ -91,6 +135,7 @@ fn types_have_the_modules_names_and_those_with_none_are_named_after_their_reduce
             ["readonly dig:", "readonly fish:"],
         ),
         (read("csharp", "World.cs"), ["> Dig(", "> Fish("]),
+        (read("cpp", "world.hpp"), ["> dig(", "> fish("]),
     ];
     for (text, reducers) in languages {
         for (reducer, result) in reducers.into_iter().zip(["DigResult", "FishResult"]) {
@@ -190,12 +235,18 @@ fn a_rust_query_is_refused_if_it_compares_a_payload() {
 /// What one of the suite's programs prints, once it is compiled with all the source in a folder.
 fn run_csharp(name: &str, source: &Path) -> String {
     let folder = tempfile::tempdir().unwrap();
-    let program = folder.path().join("Program.exe");
+    let printed = csharp_program(name, source, folder.path()).output();
+    String::from_utf8(printed.unwrap().stdout).unwrap()
+}
+
+pub(super) fn csharp_program(name: &str, source: &Path, folder: &Path) -> Command {
+    let program = folder.join("Program.exe");
     run(Command::new("mcs")
         .current_dir(source)
         .args(["-langversion:7", "-recurse:*.cs"])
         .arg(format!("-out:{}", program.display()))
         .arg(repository(&format!("tests/conformance/csharp/{name}.cs"))));
-    let printed = Command::new("mono").arg(program).output().unwrap().stdout;
-    String::from_utf8(printed).unwrap()
+    let mut mono = Command::new("mono");
+    mono.arg(program);
+    mono
 }

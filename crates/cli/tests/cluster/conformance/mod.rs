@@ -3,10 +3,12 @@
 //! `tests/conformance/README.md` has the lines that pass between a story and a player.
 
 mod builds;
+mod c_only;
 mod clock;
 mod compression;
 mod failover;
 mod files;
+mod garbage;
 mod growth;
 mod lost_refusal;
 mod meaning;
