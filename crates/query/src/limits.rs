@@ -5,7 +5,14 @@ use std::time::Duration;
 
 /// The columns, constants and operators in all of a report's formulas.
 pub const MAX_REPORT_TERMS: usize = 256;
-/// Evaluating this many of those costs as much as reading a row.
+/// Those in all of a player's, with their conditions...
+pub const MAX_PLAYERS_TERMS: usize = 512;
+/// ...where a text counts as one more for each this many bytes...
+pub(crate) const TEXT_BYTES_PER_TERM: usize = 256;
+/// ...and no numeral is longer than this. One that is not a plain integer counts as so much of a plan, for its time.
+pub(crate) const MAX_PLAYERS_NUMERAL_BYTES: usize = 48;
+pub(crate) const PLAN_BYTES_PER_DECIMAL: usize = 2 << 10;
+/// Evaluating this many operations costs as much as reading a row.
 pub(crate) const OPERATIONS_PER_ROW_CHARGE: usize = 16;
 /// A box is found for a radius that has up to this many, and whose numbers are small enough for floats to be off by far less than one.
 pub(crate) const MAX_RADIUS_PIECES: usize = 64;
@@ -77,6 +84,9 @@ pub const INTRICACY_PER_ROW_CHARGE: usize = 16;
 pub(crate) const PLANNED_BYTES_PER_ROW_CHARGE: usize = 32;
 /// This many index entries, whose rows are not read, count as one row.
 pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
+/// The rows of a box are looked up this many at a time, or as many as are found within so many entries.
+pub(crate) const CROSSED_BATCH_ROWS: usize = 8;
+pub(crate) const CROSSED_BATCH_ENTRIES: usize = 128;
 /// A strip of a box is read by an index of its own if the box is this many times as wide.
 pub(crate) const THIN_STRIP_FACTOR: u64 = 2 * ENTRIES_PER_ROW_CHARGE as u64;
 /// The forms of strips whose indexes are remembered, and the most conjuncts that one may have.
@@ -134,6 +144,9 @@ pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
 /// A join keeps the feeds that it has found for a changed row if they are this many, up to so many in a batch.
 pub(crate) const LEAST_KEPT_CANDIDATES: usize = 3;
 pub(crate) const MAX_KEPT_CANDIDATES: usize = 4 << 20;
+/// A join that moves looks its partners up by value if its own table has had no more changes than this, and that leaves no more values.
+pub(crate) const MAX_NARROWING_CHANGES: usize = 16;
+pub(crate) const MAX_NARROWING_VALUES: usize = 64;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
