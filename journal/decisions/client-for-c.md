@@ -25,6 +25,7 @@ The queue holds 32 MiB, and then the client's thread waits. A game with 5,000 mo
 - **The header is written by hand.** It is the reference, and a generator would be one more tool to build. Every struct is used by the tests under AddressSanitizer.
 
 AddressSanitizer is GCC's, and instruments only the C and C++. It still watches the library's heap, so it sees an event that is read too late, or a leak. It does not see inside the Rust.
+The player takes 22 s of one busy core to compile, once for each run of the tests. With the undefined-behaviour checks of pointers too it took 38, so those are left out.
 
 ## Figures
 

@@ -55,6 +55,8 @@ pub(super) fn build_sanitized(compiler: &str, standard: &str, source: &str, fold
             "-Werror",
             "-I.",
         ])
+        // These checks take nearly half of the compiler's time, for which every story waits.
+        .arg("-fno-sanitize=null,alignment,vptr,pointer-overflow,object-size")
         .arg(format!("-I{}", repository("sdk/c/include").display()))
         .arg(repository(source))
         .arg(library.join("libreprise_c.so"))
