@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_types::{Digest, IndexId, TableId};
+use reprise_types::probe::reached;
+use reprise_types::{Digest, IndexId, Malformed, TableId};
 
 use crate::partial_index::PartialIndexAudit;
 use crate::table::Totals;
-use crate::{Corruption, Recount, Sweep, Tables, Tally};
+use crate::tree::SweptLeaf;
+use crate::{Corruption, KnownLeaves, Recount, Sweep, Tables, Tally};
 
 /// A check of one frozen view, done in slices. It lets go of the view as it goes.
 pub struct Audit {
@@ -18,6 +20,32 @@ pub struct Audit {
     /// What the store believed about each table, and its counter.
     claims: Vec<(Totals, u64)>,
     hash: Digest,
+    leaves: Leaves,
+}
+
+struct Leaves {
+    /// By the last audit.
+    known: KnownLeaves,
+    /// By this one.
+    found: KnownLeaves,
+    /// How many were not known.
+    unknown: usize,
+}
+
+impl Leaves {
+    fn count(&mut self, leaf: &SweptLeaf, tally: &mut Tally) -> Result<(), Malformed> {
+        let checksum = leaf.checksum(tally.table, tally.index);
+        if let Some(sums) = self.known.get(checksum, tally.sums_len())
+            && let Some(ends) = leaf.ends()
+        {
+            self.found.insert(checksum, sums);
+            return tally.count_again(ends, sums);
+        }
+        let sums = tally.count_apart(|tally| leaf.inspect(|entry| tally.count(entry)))?;
+        self.found.insert(checksum, &sums);
+        self.unknown += 1;
+        Ok(())
+    }
 }
 
 impl Audit {
@@ -32,6 +60,11 @@ impl Audit {
             Some((id, audit))
         });
         let partial = partial.collect();
+        let leaves = Leaves {
+            known: KnownLeaves::default(),
+            found: KnownLeaves::new(tables.schema().clone()),
+            unknown: 0,
+        };
         let sweeps = tables.into_sweeps();
         let indexes = sweeps.map(|(table, index, sweep)| (recount.tally(table, index), sweep));
         Self {
@@ -40,7 +73,23 @@ impl Audit {
             recount,
             claims,
             hash,
+            leaves,
         }
+    }
+
+    /// Takes over what an earlier audit of the same world found. This makes it quicker, and no less thorough.
+    pub fn recall(&mut self, known: KnownLeaves) {
+        if self.leaves.found.follow(&known) {
+            self.leaves.known = known;
+        }
+    }
+
+    /// What it has found, for the next to [recall](Self::recall).
+    pub fn into_known(self) -> KnownLeaves {
+        if self.leaves.found.len() > self.leaves.unknown {
+            reached("store: an audit knows a leaf by its checksum");
+        }
+        self.leaves.found
     }
 
     /// Reads about `bytes` more. At the end, gives the view's hash, which the rows have confirmed.
@@ -48,12 +97,19 @@ impl Audit {
         let mut read = 0;
         while let Some((tally, sweep)) = self.indexes.front_mut() {
             let partial = self.partial.get_mut(&tally.table);
-            let mut partial = partial.filter(|_| tally.index == IndexId::PRIMARY);
-            let inspected = sweep.inspect(|entry| {
-                read += entry.len();
-                tally.count(entry)?;
-                (partial.iter_mut()).for_each(|it| it.expect(tally.layout.value(entry)));
-                Ok(())
+            let partial = partial.filter(|_| tally.index == IndexId::PRIMARY);
+            let inspected = sweep.next_leaf().and_then(|leaf| {
+                let Some(leaf) = leaf else { return Ok(false) };
+                read += leaf.entry_bytes();
+                match partial {
+                    Some(partial) => leaf.inspect(|entry| {
+                        tally.count(entry)?;
+                        partial.expect(tally.layout.value(entry));
+                        Ok(())
+                    })?,
+                    None => self.leaves.count(&leaf, tally)?,
+                }
+                Ok(true)
             });
             let sums = &self.recount.tables[usize::from(tally.table.0)];
             let has_more = inspected.map_err(|problem| sums.corruption(tally.index, problem.0))?;
@@ -132,8 +188,38 @@ mod tests {
 
     fn audit_after(index: usize, key: &[u8], damage: Edit<'_>) -> String {
         let mut tables = veins();
+        let known = audited(&tables, KnownLeaves::default()).into_known();
         tables.tables[0].trees[index].write(key, Generation::RESTORED, |_| damage);
-        Audit::new(tables).finish().unwrap_err().to_string()
+        let report = Audit::new(tables.clone()).finish().unwrap_err();
+
+        let mut later = Audit::new(tables);
+        later.recall(known);
+        assert_eq!(later.finish(), Err(report.clone()));
+        report.to_string()
+    }
+
+    fn audited(tables: &Tables, known: KnownLeaves) -> Audit {
+        let mut audit = Audit::new(tables.clone());
+        audit.recall(known);
+        assert_eq!(audit.step(usize::MAX), Ok(Some(tables.hash())));
+        audit
+    }
+
+    #[test]
+    fn only_the_leaves_that_have_changed_are_counted_again() {
+        let mut store = Store::holding(veins());
+        let first = audited(&store.freeze(), KnownLeaves::default());
+        assert!(first.leaves.unknown > 30);
+        let second = audited(&store.freeze(), first.into_known());
+        assert_eq!(second.leaves.unknown, 0);
+
+        store.update(TableId(0), &[1, 1, 7, 8]).unwrap();
+        store.commit(&mut Vec::new());
+        let third = audited(&store.freeze(), second.into_known());
+        assert_eq!(third.leaves.unknown, 1);
+
+        let under_another_schema = audited(&veins(), third.into_known());
+        assert!(under_another_schema.leaves.unknown > 30);
     }
 
     #[test]

@@ -4,8 +4,10 @@
 //! half takes no lookups: the rows add up the hashes of the entries that they expect, the index adds
 //! up those that it has, and the sums must agree.
 
+use std::mem::take;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use reprise_types::limits::MAX_INDEXES;
 use reprise_types::{Digest, IndexId, Malformed, Schema, TableId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -52,6 +54,11 @@ pub(crate) struct Sums {
     last_keys: Vec<Vec<u8>>,
 }
 
+/// What some entries add to a [`Tally`]. Rows add their totals, and to each other index's balance. Any other
+/// entries add to their own index's.
+pub(crate) type PartialSums = ArrayVec<u64, { TOTALS_WORDS + MAX_INDEXES }>;
+
+const TOTALS_WORDS: usize = 4;
 const DISORDER: Malformed = Malformed("its entries are out of order");
 
 impl Tally {
@@ -63,16 +70,8 @@ impl Tally {
 
     /// Checks and counts the run's next entry.
     pub fn count(&mut self, entry: &[u8]) -> Result<(), Malformed> {
-        // No key is empty, so the first is above the empty `last_key`.
         let key = self.key(entry)?;
-        if key <= &self.last_key[..] {
-            return Err(DISORDER);
-        }
-        if self.first_key.is_empty() {
-            self.first_key.extend(key);
-        }
-        self.last_key.clear();
-        self.last_key.extend(key);
+        self.pass([key, key])?;
 
         if self.index == IndexId::PRIMARY {
             return self.count_row(key, self.layout.value(entry));
@@ -85,6 +84,79 @@ impl Tally {
     /// The first and last keys that have been counted. They are empty if none has.
     pub fn ends(&self) -> [&[u8]; 2] {
         [&self.first_key, &self.last_key]
+    }
+
+    /// Goes on over the keys from `first` to `last`.
+    #[inline]
+    fn pass(&mut self, [first, last]: [&[u8]; 2]) -> Result<(), Malformed> {
+        // No key is empty, so the first is above the empty `last_key`.
+        if first <= &self.last_key[..] {
+            return Err(DISORDER);
+        }
+        if self.first_key.is_empty() {
+            self.first_key.extend(first);
+        }
+        self.last_key.clear();
+        self.last_key.extend(last);
+        Ok(())
+    }
+
+    /// How many words the sums of some of its entries take.
+    pub(crate) fn sums_len(&self) -> usize {
+        match self.index {
+            IndexId::PRIMARY => TOTALS_WORDS + self.plan.definition.indexes.len() - 1,
+            _ => 1,
+        }
+    }
+
+    /// Has `count` count some entries, and returns their sums alone.
+    pub(crate) fn count_apart(
+        &mut self,
+        count: impl FnOnce(&mut Self) -> Result<(), Malformed>,
+    ) -> Result<PartialSums, Malformed> {
+        let earlier = (take(&mut self.totals), take(&mut self.balances));
+        count(self)?;
+        let Totals {
+            count,
+            bytes,
+            hashes,
+        } = self.totals;
+        let sums = match self.index {
+            IndexId::PRIMARY => {
+                let totals = [count, bytes, hashes as u64, (hashes >> 64) as u64];
+                let all = totals.iter().chain(&self.balances[1..]).copied();
+                all.take(self.sums_len()).collect()
+            }
+            index => PartialSums::from_iter([self.balances[usize::from(index.0)]]),
+        };
+        (self.totals, self.balances) = earlier;
+        self.add_sums(&sums);
+        Ok(sums)
+    }
+
+    /// Counts entries that have been [counted apart](Self::count_apart) before, given the first and the last.
+    pub(crate) fn count_again(&mut self, ends: [&[u8]; 2], sums: &[u64]) -> Result<(), Malformed> {
+        self.pass([self.key(ends[0])?, self.key(ends[1])?])?;
+        self.add_sums(sums);
+        Ok(())
+    }
+
+    fn add_sums(&mut self, sums: &[u64]) {
+        let (first_index, balances) = match sums.split_first_chunk::<TOTALS_WORDS>() {
+            Some((&[count, bytes, low, high], balances)) => {
+                let hashes = u128::from(high) << 64 | u128::from(low);
+                self.totals.merge(Totals {
+                    count,
+                    bytes,
+                    hashes,
+                });
+                (1, balances)
+            }
+            None => (usize::from(self.index.0), sums),
+        };
+        for (balance, part) in self.balances[first_index..].iter_mut().zip(balances) {
+            *balance = balance.wrapping_add(*part);
+        }
     }
 
     fn count_row(&mut self, primary_key: &[u8], row: &[u8]) -> Result<(), Malformed> {

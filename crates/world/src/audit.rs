@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use reprise_sandbox::Module;
+use reprise_store::KnownLeaves;
 use reprise_types::probe::planted;
 use reprise_types::{Bytes, Digest, Schema, wire};
 use xxhash_rust::xxh3::xxh3_128;
@@ -32,6 +33,8 @@ pub struct Checksums {
 pub struct Audit {
     header: Option<((Header, Bytes), Arc<Schema>)>,
     stores: Vec<reprise_store::Audit>,
+    /// Of the stores that it has finished, the last first.
+    known: Vec<KnownLeaves>,
 }
 
 impl Checksums {
@@ -107,11 +110,23 @@ impl World {
         Audit {
             header: Some((self.header(), self.tables().schema().clone())),
             stores: stores.map(reprise_store::Audit::new).into(),
+            known: Vec::new(),
         }
     }
 }
 
 impl Audit {
+    /// Takes over what the last audit of this world found, which spares it most of its work.
+    pub fn recall(&mut self, known: Vec<KnownLeaves>) {
+        let stores = self.stores.iter_mut().rev();
+        stores.zip(known).for_each(|(store, it)| store.recall(it));
+    }
+
+    /// What it has found, for the next to [recall](Self::recall).
+    pub fn into_known(self) -> Vec<KnownLeaves> {
+        self.known
+    }
+
     /// Reads about `bytes` more, and says whether that was all.
     pub fn step(&mut self, bytes: usize) -> Result<bool, String> {
         if let Some(((header, module), schema)) = self.header.take() {
@@ -120,7 +135,7 @@ impl Audit {
         }
         while let Some(store) = self.stores.last_mut() {
             match store.step(bytes).map_err(|it| it.to_string())? {
-                Some(_) => _ = self.stores.pop(),
+                Some(_) => (self.known).extend(self.stores.pop().map(|it| it.into_known())),
                 None => return Ok(false),
             }
         }

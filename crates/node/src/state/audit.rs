@@ -8,9 +8,11 @@
 //! But a pass over a small copy needs little of the promised time. So on a node that is batching, such a copy waits
 //! one interval more while it has no players. If one comes meanwhile, the pass is due at once.
 
+use std::mem::take;
 use std::time::Duration;
 
 use reprise_actor::{Pending, Progress, ToExecutor};
+use reprise_store::KnownLeaves;
 use reprise_types::probe::planted;
 use reprise_types::{Moment, WorldId};
 use reprise_world::Audit;
@@ -26,6 +28,8 @@ pub(super) struct Auditor {
     began_at: Moment,
     /// How long after that the next begins. It is drawn so that worlds fall out of step.
     played_interval: Duration,
+    /// What the last pass found.
+    known: Vec<KnownLeaves>,
 }
 
 #[derive(Default)]
@@ -33,8 +37,14 @@ enum Step {
     #[default]
     Idle,
     Freezing(Pending<Audit>),
-    Reading(Pending<Result<Option<Box<Audit>>, String>>, Moment),
+    Reading(Pending<Result<Outcome, String>>, Moment),
     Resting(Box<Audit>),
+}
+
+/// How a step ends that finds nothing wrong.
+enum Outcome {
+    Unfinished(Box<Audit>),
+    Finished(Vec<KnownLeaves>),
 }
 
 impl Auditor {
@@ -56,7 +66,7 @@ impl Auditor {
         }
         self.resume_at = Some(context.now());
 
-        self.step = match std::mem::take(&mut self.step) {
+        self.step = match take(&mut self.step) {
             Step::Idle => {
                 let (frozen, promise) = Pending::new(context.world);
                 context.tell_executor(ToExecutor::Lend(promise));
@@ -64,17 +74,18 @@ impl Auditor {
                 Step::Freezing(frozen)
             }
             Step::Freezing(frozen) => match frozen.take() {
-                Some(audit) => read(Box::new(audit), context),
+                Some(audit) => read(Box::new(audit), Some(take(&mut self.known)), context),
                 None => Step::Freezing(frozen),
             },
-            Step::Resting(audit) => read(audit, context),
+            Step::Resting(audit) => read(audit, None, context),
             Step::Reading(result, since) => match result.take() {
                 None => Step::Reading(result, since),
-                Some(Ok(Some(audit))) => {
+                Some(Ok(Outcome::Unfinished(audit))) => {
                     self.resume_at = Some(context.rest_after(since));
                     Step::Resting(audit)
                 }
-                Some(Ok(None)) => {
+                Some(Ok(Outcome::Finished(known))) => {
+                    self.known = known;
                     let rest = (self.began_at + interval).since(context.now());
                     self.resume_at = Some(context.now() + rest);
                     // The next turn sets the alarm for whichever pass is due first.
@@ -111,7 +122,13 @@ impl Auditor {
     }
 }
 
-fn read(mut audit: Box<Audit>, context: &mut Context<'_>) -> Step {
-    let step = move || Ok((!audit.step(AUDIT_STEP_BYTES)?).then_some(audit));
+fn read(mut audit: Box<Audit>, known: Option<Vec<KnownLeaves>>, context: &mut Context<'_>) -> Step {
+    let step = move || {
+        known.into_iter().for_each(|it| audit.recall(it));
+        Ok(match audit.step(AUDIT_STEP_BYTES)? {
+            true => Outcome::Finished(audit.into_known()),
+            false => Outcome::Unfinished(audit),
+        })
+    };
     Step::Reading(context.spawn("audit", step), context.now())
 }

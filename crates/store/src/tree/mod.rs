@@ -27,6 +27,7 @@ pub(crate) use self::hints::{Aids, Hints, Path};
 use self::layout::Probe;
 pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
+pub(crate) use self::sweep::SweptLeaf;
 pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
 use crate::limits::ENTRY_WEIGHT;

@@ -1,7 +1,7 @@
 //! One pass over a frozen tree that lets go of each node as it passes, so that the memory which
 //! only this view holds is freed along the way.
 
-use reprise_types::{Malformed, probe};
+use reprise_types::{IndexId, Malformed, TableId, probe};
 
 use super::layout::{Layout, Probe};
 use super::leaf::Leaf;
@@ -17,6 +17,12 @@ pub struct Sweep {
     nodes: Vec<Node>,
     /// How many entries of the last node have been taken, if it is a leaf.
     taken: usize,
+}
+
+/// A leaf that a [`Sweep`] has let go of.
+pub(crate) struct SweptLeaf {
+    leaf: Leaf,
+    layout: Layout,
 }
 
 /// A stretch of a [`Sweep`].
@@ -95,8 +101,14 @@ impl Sweep {
     /// Takes the next leaf's entries, checking on the way that a search would find each of them.
     pub(crate) fn inspect(
         &mut self,
-        mut visit: impl FnMut(&[u8]) -> Result<(), Malformed>,
+        visit: impl FnMut(&[u8]) -> Result<(), Malformed>,
     ) -> Result<bool, Malformed> {
+        let leaf = self.next_leaf()?;
+        leaf.map_or(Ok(false), |it| it.inspect(visit).map(|()| true))
+    }
+
+    /// Takes the next leaf, checking on the way that a search would be led to it.
+    pub(crate) fn next_leaf(&mut self) -> Result<Option<SweptLeaf>, Malformed> {
         while let Some(Node::Branch(branch)) = self.nodes.last() {
             if !branch.routes_well(self.layout) {
                 return Err(Malformed("a branch leads searches astray"));
@@ -105,21 +117,47 @@ impl Sweep {
         }
 
         let Some(Node::Leaf(leaf)) = self.nodes.pop() else {
-            return Ok(false);
+            return Ok(None);
         };
-        for item in leaf.items() {
-            visit(item.entry)?;
-            if item.tag != Probe::new(self.layout.key(item.entry)).tag() {
-                return Err(Malformed("a leaf hides an entry from searches"));
-            }
-        }
-        Ok(true)
+        let layout = self.layout;
+        Ok(Some(SweptLeaf { leaf, layout }))
     }
 
     fn open_branch(&mut self) {
         if let Some(Node::Branch(branch)) = self.nodes.pop() {
             self.nodes.extend(branch.children.iter().rev().cloned());
         }
+    }
+}
+
+impl SweptLeaf {
+    /// Leaves of one index have the same only if they have the same entries, tags and order.
+    pub(crate) fn checksum(&self, table: TableId, index: IndexId) -> u64 {
+        (self.leaf).checksum(u32::from(table.0) << 16 | u32::from(index.0))
+    }
+
+    pub(crate) fn entry_bytes(&self) -> usize {
+        self.leaf.entry_bytes()
+    }
+
+    /// Its first and last entries.
+    pub(crate) fn ends(&self) -> Option<[&[u8]; 2]> {
+        let last = self.leaf.len().checked_sub(1)?;
+        Some([0, last].map(|place| self.leaf.entry(place)))
+    }
+
+    /// Visits its entries, checking that a search of the leaf would find each of them.
+    pub(crate) fn inspect(
+        &self,
+        mut visit: impl FnMut(&[u8]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        for item in self.leaf.items() {
+            visit(item.entry)?;
+            if item.tag != Probe::new(self.layout.key(item.entry)).tag() {
+                return Err(Malformed("a leaf hides an entry from searches"));
+            }
+        }
+        Ok(())
     }
 }
 

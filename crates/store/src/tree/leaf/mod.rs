@@ -15,6 +15,7 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 use triomphe::{Arc, HeaderSlice};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Generation;
 use crate::limits::{LEAF_BYTES, LEAF_ENTRIES, LEAST_TRIM_BYTES};
@@ -91,6 +92,16 @@ impl Leaf {
 
     pub(super) fn entry_bytes(&self) -> usize {
         self.0.header.entry_bytes as usize
+    }
+
+    /// Of all that its entries are read by.
+    pub(super) fn checksum(&self, seed: u32) -> u64 {
+        let Header {
+            count, entry_bytes, ..
+        } = self.0.header;
+        let sizes = u64::from(count) << 32 | u64::from(entry_bytes);
+        let seed = xxh3_64_with_seed(&sizes.to_le_bytes(), seed.into());
+        xxh3_64_with_seed(&self.0.slice, seed)
     }
 
     pub(super) fn age(&self) -> Age {
