@@ -41,6 +41,9 @@ pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A smaller world's view actors together keep only as much as its rows weigh, or this...
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
+/// ...and on a node that is batching, one part in this many of that weight, or this...
+pub(crate) const BATCHING_HISTORY_DIVISOR: usize = 8;
+pub(crate) const LEAST_BATCHING_HISTORY_BYTES: usize = 256 << 10;
 /// ...and on a node that is short of memory, this...
 pub(crate) const CRAMPED_HISTORY_BYTES: usize = 32 << 10;
 /// ...of the changes that are older than this, which is longer than a failover.

@@ -32,8 +32,9 @@ use super::refusals::{Restoring, refused};
 use super::resumes::{Resume, Resumes};
 use super::unindexed::Unindexed;
 use crate::limits::{
-    AGEING_INTERVAL, BUFFER_BYTES_PER_HISTORY_BYTE, CRAMPED_HISTORY_BYTES, FRESH_HISTORY,
-    INLINE_RELOADS_PER_TURN, LAP_ROWS, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
+    AGEING_INTERVAL, BATCHING_HISTORY_DIVISOR, BUFFER_BYTES_PER_HISTORY_BYTE,
+    CRAMPED_HISTORY_BYTES, FRESH_HISTORY, INLINE_RELOADS_PER_TURN, LAP_ROWS,
+    LEAST_BATCHING_HISTORY_BYTES, LEAST_HISTORY_BYTES, LEAST_VIEW_ROWS, MAX_BUFFER_BYTES,
     MAX_HISTORY_BYTES, MAX_LOAD_JOBS, RECORDED_BYTES_PER_INLINE_ROW, RESUMES_PER_LOAD,
     ROWS_PER_RESUME,
 };
@@ -156,7 +157,8 @@ impl Watches {
     }
 
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
-        self.recorder.record(changes, effects);
+        let is_batching = self.place.process.waiting_writes.is_batching();
+        self.recorder.record(changes, is_batching, effects);
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
@@ -164,12 +166,16 @@ impl Watches {
         if (self.ageing.back()).is_none_or(|&(_, at)| now >= at + AGEING_INTERVAL) {
             let stale = (self.ageing).partition_point(|&(_, at)| now >= at + FRESH_HISTORY);
             let through = self.ageing.drain(..stale).next_back().unwrap_or_default().0;
+            let is_batching = self.place.process.waiting_writes.is_batching();
             let sharers = usize::from(self.place.process.config.view_actors);
             let bytes = History::with_spare_room(match self.place.process.is_short_of_memory() {
                 true => CRAMPED_HISTORY_BYTES,
+                false if is_batching => {
+                    LEAST_BATCHING_HISTORY_BYTES.max(world_bytes / BATCHING_HISTORY_DIVISOR)
+                }
                 false => LEAST_HISTORY_BYTES.max(world_bytes),
             });
-            let bytes = self.recorder.age(bytes / sharers, through);
+            let bytes = self.recorder.age(bytes / sharers, through, is_batching);
             self.ageing.push_back((position, now));
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);
