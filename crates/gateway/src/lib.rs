@@ -66,7 +66,6 @@ use self::spares::Spares;
 use self::unsent::InSockets;
 use self::whereabouts::UnreadyCopies;
 use self::world_route::WorldRoute;
-use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
 /// Serves some of a node's clients, whichever worlds they want.
 pub struct Gateway {
@@ -175,7 +174,7 @@ impl Actor for Gateway {
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
         }
-        for _ in 0..UNHURRIED_WRITES_PER_POLL {
+        for _ in 0..self.schedule.writes_per_poll() {
             if let Some(slot) = self.schedule.take_due(self.now) {
                 self.prefetch_later_writes();
                 self.write(slot);

@@ -70,6 +70,8 @@ pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.
 pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
+/// The same on a node that is batching.
+pub(crate) const BATCHING_WRITES_PER_POLL: usize = 32;
 /// The same for the writes of a paced lane, which are larger.
 pub(crate) const PACED_WRITES_PER_POLL: usize = 4;
 /// The outboxes that are fetched into the cache together, before changes are copied to them.

@@ -14,13 +14,14 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use reprise_actor::{GatewayId, Tuning, WaitingWrites};
+use reprise_actor::{GatewayId, Pressure, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
 use crate::cadence::Rhythm;
 use crate::limits::{
-    CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
+    BATCHING_WRITES_PER_POLL, CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS,
+    UNHURRIED_WRITES_PER_POLL, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
 };
 use crate::outbox::Outbox;
 
@@ -32,6 +33,8 @@ pub(super) struct Schedule {
     /// The least delay while the node is batching, and whether it was at the last poll.
     batching_delay: Duration,
     is_batching: bool,
+    /// That grows to the longest with this.
+    pressure: Pressure,
     /// The least interval of any world, while the node is short of something.
     least_interval: Duration,
     /// In the node's other gateways, at the last poll.
@@ -53,6 +56,7 @@ impl Schedule {
             longest_delay: tuning.write_delay,
             batching_delay: tuning.batching_write_delay,
             is_batching: false,
+            pressure: Pressure::default(),
             least_interval: Duration::ZERO,
             waiting_elsewhere: 0,
             urgent: Vec::new(),
@@ -125,7 +129,7 @@ impl Schedule {
     pub(super) fn compare_loads(&mut self, gateway: GatewayId, node: &WaitingWrites) {
         node.set(gateway, self.waiting());
         self.waiting_elsewhere = node.elsewhere(gateway);
-        self.is_batching = node.is_batching();
+        (self.is_batching, self.pressure) = (node.is_batching(), node.pressure());
         self.least_interval = node.write_spacing();
     }
 
@@ -140,8 +144,18 @@ impl Schedule {
             return (self.gap * on_node).min(self.longest_delay);
         }
         let delay = (self.gap * here).max(self.node_gap * on_node);
-        let least = self.batching_delay * u32::from(self.is_batching);
-        delay.max(least).min(self.longest_delay)
+        let least = self
+            .pressure
+            .between(self.batching_delay, self.longest_delay);
+        (delay.max(least * u32::from(self.is_batching))).min(self.longest_delay)
+    }
+
+    /// How many writes that are merely due are made in one poll. A node that batches looks for calls only between passes.
+    pub(super) fn writes_per_poll(&self) -> usize {
+        match self.is_batching {
+            true => BATCHING_WRITES_PER_POLL,
+            false => UNHURRIED_WRITES_PER_POLL,
+        }
     }
 
     /// The next slot that has a reply.
@@ -339,6 +353,18 @@ mod tests {
         assert_eq!(delay_beside(999), tuning.node_write_gap * 1000);
         assert_eq!(delay_beside(100_000), tuning.write_delay);
         assert_eq!(delay_beside(0), tuning.write_gap);
+    }
+
+    #[test]
+    fn a_node_that_batches_writes_less_often_only_as_it_fills_and_within_the_bound() {
+        let (tuning, node) = (Tuning::default(), WaitingWrites::new(2));
+        node.set_batching(true);
+        let [roomy, full] = [0, 100].map(|percent| {
+            node.set_pressure(Pressure::from_percent(percent));
+            watch(None, &node, at_random(60, 2))
+        });
+        assert!(full.0 * 10 < roomy.0 * 8, "{roomy:?} {full:?}");
+        assert!(roomy.1 <= Duration::from_millis(34) && full.1 == tuning.write_delay);
     }
 
     #[test]
