@@ -238,11 +238,13 @@ pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// A light world runs on a gateway's shard for this long after it last had changes for that gateway.
 pub(crate) const HOME_LIFETIME: Duration = Duration::from_secs(2);
 /// The turns that may wait for the thread that replays light worlds. Any more go to the pools.
-pub(crate) const MAX_QUEUED_REPLAYS: usize = 8;
+pub(crate) const MAX_QUEUED_REPLAYS: usize = 64;
 /// A turn that seems to have lasted this long is timed by its thread's own clock.
 pub(crate) const LONG_TURN: Duration = Duration::from_micros(300);
 /// A shard goes on without a turn that has lasted this long.
 pub(crate) const SHARD_OVERRUN: Duration = Duration::from_millis(3);
+/// On a node that is batching, only the time for which the turn has run counts, until it has lasted this long.
+pub(crate) const LONGEST_SHARD_WAIT: Duration = Duration::from_millis(40);
 /// Its world then stays off the shards for this many times as long as the turn took, up to a bound.
 pub(crate) const OVERRUN_EXILE_FACTOR: u32 = 100;
 pub(crate) const MAX_EXILE: Duration = Duration::from_secs(10);
@@ -252,6 +254,8 @@ pub(crate) const GATEWAY_LOTS: usize = 12;
 pub(crate) const WORLD_HOMES: usize = 4096;
 /// How often a shard considers whether to split, or to join another.
 pub(crate) const SHARD_REVIEW: Duration = Duration::from_millis(100);
+/// On a node that is batching, a new shard joins no other for this long. Loads swing within a second.
+pub(crate) const SHARD_SETTLING: Duration = Duration::from_secs(5);
 /// About how far back a shard's load counts towards its node's pressure. Longer passes lower that load, so it must
 /// change slowly, or it would swing.
 pub(crate) const PRESSURE_MEMORY: Duration = Duration::from_millis(500);

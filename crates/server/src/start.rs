@@ -29,7 +29,7 @@ use crate::runtime::router::{Addresses, Router};
 use crate::runtime::shards::{Part, Shards};
 use crate::runtime::supervisor::{Exit, Supervisor};
 use crate::runtime::views::Views;
-use crate::runtime::{clock, compiler, socket};
+use crate::runtime::{clock, compiler, socket, stopwatch};
 use crate::settings::{Settings, random};
 use crate::storage::disk::{
     self, Ballast, CrumbFiles, DataFolder, Generation, MarkFile, mark_path,
@@ -177,7 +177,7 @@ fn start_threads(
             cores.clone(),
         ),
         views: Views::new(
-            node.view_actors.timed_by(reprise_os::clock::thread_time),
+            node.view_actors.timed_by(stopwatch::thread_time),
             shared_pool("views", threads(limits::VIEW_THREADS))?,
             cores.clone(),
         ),

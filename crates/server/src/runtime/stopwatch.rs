@@ -2,12 +2,31 @@
 //!
 //! The thread's own clock needs a system call, so it is read only after a lap that looks long.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use reprise_node::Stopwatch;
-pub(crate) use reprise_os::clock::thread_time;
 
 const LONG_LAP: Duration = Duration::from_micros(100);
+
+thread_local! {
+    /// Both clocks, when this thread's own was last read.
+    static LAST_READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// The time for which this thread has run. It is taken to have been running if it last looked less than a long lap ago,
+/// so a later answer may be less by up to that much.
+pub(crate) fn thread_time() -> Duration {
+    let now = Instant::now();
+    match LAST_READING.get() {
+        Some((then, had_run)) if now - then < LONG_LAP => had_run + (now - then),
+        _ => {
+            let has_run = reprise_os::clock::thread_time();
+            LAST_READING.set(Some((now, has_run)));
+            has_run
+        }
+    }
+}
 
 pub(crate) struct ThreadStopwatch {
     lap_began: Instant,

@@ -93,8 +93,8 @@ pub(crate) struct Shards {
 struct Listing {
     /// The share of a core that it takes, with its arrivals.
     load: f64,
-    /// The share of its time that it is awake, which includes its waits for a core.
-    awake: f64,
+    /// For each of its parts, the share of the time that it is awake, which includes its waits for a core.
+    awake: Vec<f64>,
     /// The parts that other shards have handed to it.
     arrivals: Vec<Member>,
     inbox: Arc<dyn Inbox>,

@@ -13,7 +13,9 @@ use reprise_types::Moment;
 use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
-use crate::limits::{LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW};
+use crate::limits::{
+    LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW, SHARD_SETTLING,
+};
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Stage};
 use crate::runtime::pool::Pool;
@@ -35,6 +37,10 @@ pub(super) struct Shard {
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
     has_core: bool,
+    /// Whether its worlds' turns would find a core if they left it.
+    may_shed: bool,
+    /// It joins no other shard before this, unless the node stops batching.
+    settles_at: Moment,
     /// How long one turn may last in the present pass.
     pub(super) overrun: Duration,
     reviewed_at: Moment,
@@ -49,6 +55,8 @@ pub(super) struct Member {
     handle: Handle,
     /// Whether its last wait may have found something that it has not yet been run for.
     has_news: bool,
+    /// The turns that came to it, and that the last pass had no time for. They go first in the next.
+    late_turns: Vec<Turn>,
     /// When its sockets were last looked at.
     looked_at: Moment,
     /// Its time since the last review, with that of the turns that came to it.
@@ -73,11 +81,19 @@ impl Member {
             handle: part.handle()?,
             part,
             has_news: true,
+            late_turns: Vec::new(),
             looked_at: Moment(0),
             used: Duration::ZERO,
             load: 0.0,
             awake: 0.0,
         })
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        match self.late_turns.is_empty() {
+            true => self.part.deadline(),
+            false => AT_ONCE,
+        }
     }
 
     fn has_work(&self, now: Moment) -> bool {
@@ -116,7 +132,7 @@ impl Shard {
         members.sort_by_key(|it| it.number);
         let listing = Listing {
             load: members.iter().map(|it| it.load).sum(),
-            awake: members.iter().map(|it| it.awake).sum(),
+            awake: members.iter().map(|it| it.awake).collect(),
             arrivals: Vec::new(),
             inbox: members[0].handle.inbox.clone(),
         };
@@ -127,10 +143,18 @@ impl Shard {
             turns: VecDeque::new(),
             rest_until: Moment(0),
             has_core: false,
+            may_shed: true,
+            settles_at: clock::steady() + SHARD_SETTLING,
             overrun: SHARD_OVERRUN,
             reviewed_at: clock::steady(),
             had_run: Duration::ZERO,
         })
+    }
+
+    /// Whether a turn overruns only by the time for which it has run. On a node with so many worlds, threads often wait
+    /// for a core, and another thread would only wait too.
+    pub(super) fn excuses_waiting(&self) -> bool {
+        self.shards.node.is_batching()
     }
 
     pub(super) fn threads(&self) -> Pool {
@@ -199,6 +223,9 @@ impl Shard {
             }
         }
 
+        for (place, member) in self.members.iter_mut().enumerate() {
+            (self.turns).extend(member.late_turns.drain(..).map(|it| (place, it)));
+        }
         for (place, member) in self.members.iter().enumerate() {
             let turns = member.handle.inbox.take_turns();
             self.turns.extend(turns.into_iter().map(|it| (place, it)));
@@ -206,7 +233,10 @@ impl Shard {
         let turns_end_at = pass.turns_end_at(now);
         while let Some((place, turn)) = self.turns.pop_front() {
             if now >= turns_end_at {
-                turn.send_to_pool();
+                match self.may_shed {
+                    true => turn.send_to_pool(),
+                    false => self.members[place].late_turns.push(turn),
+                }
                 continue;
             }
             let take_turn = || turn.take_once();
@@ -263,7 +293,7 @@ impl Shard {
         // The first shard has no other to join, so it need not wake to find that it is idle.
         let review_at = (self.members[0].number != REPLICATOR || self.members[0].load > 0.01)
             .then_some(self.reviewed_at + SHARD_REVIEW);
-        let deadlines = self.members.iter().filter_map(|it| it.part.deadline());
+        let deadlines = self.members.iter().filter_map(Member::deadline);
         let deadline = deadlines.chain(review_at).min();
 
         if let [only] = &mut self.members[..] {
@@ -292,8 +322,8 @@ impl Shard {
         self.measure(now);
 
         let mut listed = shards.listed.lock();
-        let may_shed = shards.has_core_to_spare(listed.len());
-        (self.members.iter()).for_each(|it| it.review_room(bounds, may_shed));
+        self.may_shed = shards.has_core_to_spare(listed.len());
+        (self.members.iter()).for_each(|it| it.review_room(bounds, self.may_shed));
         let mut own = listed.remove(&first).expect("every shard is listed");
         // A summons that has come since the look above is answered too. If it stayed with a part that joined
         // another shard, no one would take it, and that shard could never sleep.
@@ -301,13 +331,14 @@ impl Shard {
         self.members.append(&mut own.arrivals);
         self.members.sort_by_key(|it| it.number);
         own.load = self.members.iter().map(|it| it.load).sum();
-        own.awake = self.members.iter().map(|it| it.awake).sum();
-        let fullest = (listed.values().map(|it| it.awake)).fold(own.awake, f64::max);
-        shards.node.set_pressure(Pressure::of_shard(fullest));
+        own.awake = self.members.iter().map(|it| it.awake).collect();
+        let awake = listed.values().chain([&own]).flat_map(|it| &it.awake);
+        (shards.node).set_pressure(Pressure::of_parts(awake.copied(), shards.core_count));
 
         // Parts only ever join an earlier shard, so its first part stays its first.
         let mut earlier = listed.range_mut(..first).map(|(_, it)| it);
-        if let Some(other) = earlier.find(|it| it.load + own.load <= bounds.fill_to) {
+        let is_settled = now >= self.settles_at || !shards.node.is_batching();
+        if let Some(other) = earlier.find(|it| is_settled && it.load + own.load <= bounds.fill_to) {
             other.load += own.load;
             other.arrivals.append(&mut self.members);
             other.inbox.summon();

@@ -4,12 +4,14 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, Thread, ThreadId};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use reprise_os::clock::ThreadClock;
 use reprise_types::Moment;
 
 use super::shard::Shard;
-use crate::limits::SHARD_OVERRUN;
+use crate::limits::{LONGEST_SHARD_WAIT, SHARD_OVERRUN};
 use crate::runtime::clock;
 
 #[derive(Default)]
@@ -24,9 +26,17 @@ pub(super) struct Watchdog {
 /// Where one thread sets its shard down.
 pub(super) struct Stand {
     thread: ThreadId,
-    /// The shard, and when the turn will have overrun.
-    shard: Mutex<Option<(Box<Shard>, Moment)>>,
+    clock: ThreadClock,
+    held: Mutex<Option<Held>>,
     watchdog: Arc<Watchdog>,
+}
+
+/// A shard whose thread is taking a turn.
+struct Held {
+    shard: Box<Shard>,
+    began_at: Moment,
+    /// The thread's own clock when the watchdog first saw the turn.
+    had_run: Option<Duration>,
 }
 
 impl Watchdog {
@@ -42,7 +52,8 @@ impl Watchdog {
     pub(super) fn stand(self: &Arc<Self>) -> Arc<Stand> {
         let stand = Arc::new(Stand {
             thread: thread::current().id(),
-            shard: Mutex::default(),
+            clock: ThreadClock::current(),
+            held: Mutex::default(),
             watchdog: self.clone(),
         });
         let mut stands = self.stands.lock();
@@ -77,21 +88,37 @@ impl Watchdog {
     }
 }
 
+impl Held {
+    /// The earliest that the turn can have overrun.
+    fn limit(&mut self, clock: &ThreadClock, now: Moment) -> Moment {
+        let overrun = self.shard.overrun;
+        let Some(has_run) = self.shard.excuses_waiting().then(|| clock.read()).flatten() else {
+            return self.began_at + overrun;
+        };
+        let used = has_run.saturating_sub(*self.had_run.get_or_insert(has_run));
+        (now + overrun.saturating_sub(used)).min(self.began_at + LONGEST_SHARD_WAIT)
+    }
+}
+
 impl Stand {
     /// Takes a turn, and returns the shard unless another thread has it by then.
     pub(super) fn set_down(&self, shard: Box<Shard>, turn: impl FnOnce()) -> Option<Box<Shard>> {
-        let limit = clock::steady() + shard.overrun;
-        *self.shard.lock() = Some((shard, limit));
+        *self.held.lock() = Some(Held {
+            shard,
+            began_at: clock::steady(),
+            had_run: None,
+        });
         self.watchdog.note_turn();
         turn();
-        self.shard.lock().take().map(|(shard, _)| shard)
+        self.held.lock().take().map(|it| it.shard)
     }
 
     /// Takes the shard away if its turn has overrun. Otherwise it returns when a turn that is under way will have.
     fn relieve(&self, now: Moment) -> Option<Moment> {
-        let mut held = self.shard.lock();
-        let Some((shard, _)) = held.take_if(|(_, limit)| *limit <= now) else {
-            return held.as_ref().map(|&(_, limit)| limit);
+        let mut held = self.held.lock();
+        let limit = held.as_mut()?.limit(&self.clock, now);
+        let Some(Held { shard, .. }) = held.take_if(|_| limit <= now) else {
+            return Some(limit);
         };
         // The lock keeps the thread in this task until it has been marked.
         shard.threads().set_aside(self.thread);
