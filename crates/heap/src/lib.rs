@@ -12,13 +12,14 @@
 mod ahead;
 #[cfg(debug_assertions)]
 mod counting;
+mod recent;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 #[cfg(not(debug_assertions))]
-pub use mimalloc::MiMalloc as Allocator;
+pub use self::recent::Allocator;
 
 #[cfg(debug_assertions)]
 pub use self::counting::Allocator;
