@@ -44,8 +44,8 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     let worker = builder.enable_all().build().unwrap();
     let (runtime, (_playing, ended)) = (worker.handle().clone(), oneshot::channel::<()>());
     std::thread::spawn(move || worker.block_on(ended));
-    let (mut player, mut authority, mut discover) = (None, None, true);
-    let mut spare = None;
+    let (mut player, mut authority, mut discover) = (None::<Player>, None, true);
+    let (mut spare, mut timestamps) = (None, false);
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
@@ -57,6 +57,10 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     discover = false;
                     Ok(Vec::new())
                 }
+                (&["timed"], _) => {
+                    timestamps = true;
+                    Ok(Vec::new())
+                }
                 (&["spare", token], _) => {
                     spare = Some(token.to_owned());
                     Ok(Vec::new())
@@ -65,13 +69,15 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                 (&["connect", urls, name, token, patience], _) => {
                     let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
-                    config.discover = discover;
+                    (config.discover, config.timestamps) = (discover, timestamps);
                     if let Some(token) = spare.clone() {
                         config = config.refresh_token(move || token.clone());
                     }
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }
+                (["clock"], Some(player)) => Ok(super::clock::read(player.world.clock())),
+                (["glide", times @ ..], _) => Ok(super::clock::glide(times)),
                 ([command, words @ ..], Some(player)) => player.obey(command, words).await,
                 _ => panic!("cannot `{line}`"),
             }
