@@ -31,7 +31,7 @@ use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{LogIndex, Moment, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
 
 use crate::backup::match_expiry::MatchExpiry;
@@ -111,6 +111,8 @@ pub(crate) struct WorldCopy {
     era_begun: u64,
     /// It is being made again, because its disk was put back to when it was the only voter.
     is_outgrown: bool,
+    /// Until when it may put off its first load, for the sake of its seat.
+    seat_first_until: Option<Moment>,
 }
 
 impl WorldCopy {
@@ -129,6 +131,7 @@ impl WorldCopy {
             archiver: Archiver::new(log.archived, log.owed),
             due_snapshot: None,
             is_outgrown: false,
+            seat_first_until: Some(context.now() + context.tuning().node_lost),
             group: creation::start_group(log, context),
             intake: Intake::default(),
             beginner: Beginner::default(),
@@ -163,6 +166,10 @@ impl WorldCopy {
             is_nominated: false,
         };
         copy.sleep_from_the_start(asleep, context);
+        if !copy.sleep.is_asleep() && !copy.has_abandoned() {
+            // Its first turn would do this, but by then the log would have left the processor's cache.
+            copy.fence.review(&copy.group);
+        }
         copy
     }
 
@@ -206,6 +213,7 @@ impl WorldCopy {
             ToReplicator::Trace(gateway, at) => self.intake.in_flight.trace(gateway, at),
             ToReplicator::Outside(mail) => self.on_mail(context.config().node, mail, context),
             ToReplicator::Use => self.matches.on_request(),
+            ToReplicator::Awaited(wait) => self.matches.on_waiting_player(wait, context),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
                 wait,
@@ -351,6 +359,9 @@ impl WorldCopy {
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
+        if self.awaits_seat(context) {
+            return;
+        }
         self.fetch_entries(context);
         self.keep_state(context);
 
@@ -543,8 +554,12 @@ impl WorldCopy {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
             context.request(HostRequest::Directory(DirectoryNews::StuckSince(since)));
         }
+        // A primary that stutters gives way only to a voter that does not, or the lead would go round and round.
+        let only_stutters = self.group.is_primary()
+            && context.host.is_able_to_lead()
+            && !context.host.is_willing_to_lead();
         // A copy without a state still logs and votes, since the others may need it to.
-        let is_willing = context.host.is_willing_to_lead()
+        let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
             && !is_straggling
             && !self.would_hold_up_messages(context);
@@ -554,6 +569,14 @@ impl WorldCopy {
             .any(|it| !context.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
+        if only_stutters && self.group.is_primary() {
+            let is_steady = |&it: &NodeId| context.host.peers.is_steady(it);
+            let steady = Vec::from_iter(context.other_voters().filter(is_steady));
+            if let Some(place) = (context.world.0 as usize).checked_rem(steady.len()) {
+                reached("node: a primary that stutters gives way");
+                self.group.transfer(Some(steady[place]), context);
+            }
+        }
         self.begin_era(context);
     }
 
