@@ -253,6 +253,8 @@ pub(crate) const LONGEST_SHARD_WAIT: Duration = Duration::from_millis(40);
 /// Its world then stays off the shards for this many times as long as the turn took, up to a bound.
 pub(crate) const OVERRUN_EXILE_FACTOR: u32 = 100;
 pub(crate) const MAX_EXILE: Duration = Duration::from_secs(10);
+/// The time that a pass gives to its worlds' turns, if the node has no core for those that are left.
+pub(crate) const TURNS_PER_CRAMPED_PASS: Duration = Duration::from_millis(30);
 /// A gateway gets new worlds before the next one does until it has one part in this many of its full load.
 pub(crate) const GATEWAY_LOTS: usize = 12;
 /// The places in the table of worlds' gateways. Worlds that share a place share a gateway.

@@ -15,6 +15,7 @@ use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
 use crate::limits::{
     LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW, SHARD_SETTLING,
+    TURNS_PER_CRAMPED_PASS,
 };
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Stage};
@@ -55,8 +56,6 @@ pub(super) struct Member {
     handle: Handle,
     /// Whether its last wait may have found something that it has not yet been run for.
     has_news: bool,
-    /// The turns that came to it, and that the last pass had no time for. They go first in the next.
-    late_turns: Vec<Turn>,
     /// When its sockets were last looked at.
     looked_at: Moment,
     /// Its time since the last review, with that of the turns that came to it.
@@ -81,19 +80,11 @@ impl Member {
             handle: part.handle()?,
             part,
             has_news: true,
-            late_turns: Vec::new(),
             looked_at: Moment(0),
             used: Duration::ZERO,
             load: 0.0,
             awake: 0.0,
         })
-    }
-
-    fn deadline(&self) -> Option<Moment> {
-        match self.late_turns.is_empty() {
-            true => self.part.deadline(),
-            false => AT_ONCE,
-        }
     }
 
     fn has_work(&self, now: Moment) -> bool {
@@ -223,20 +214,17 @@ impl Shard {
             }
         }
 
-        for (place, member) in self.members.iter_mut().enumerate() {
-            (self.turns).extend(member.late_turns.drain(..).map(|it| (place, it)));
-        }
         for (place, member) in self.members.iter().enumerate() {
             let turns = member.handle.inbox.take_turns();
             self.turns.extend(turns.into_iter().map(|it| (place, it)));
         }
-        let turns_end_at = pass.turns_end_at(now);
+        let turns_end_at = match self.may_shed {
+            true => pass.turns_end_at(now),
+            false => now + TURNS_PER_CRAMPED_PASS,
+        };
         while let Some((place, turn)) = self.turns.pop_front() {
             if now >= turns_end_at {
-                match self.may_shed {
-                    true => turn.send_to_pool(),
-                    false => self.members[place].late_turns.push(turn),
-                }
+                turn.send_to_pool();
                 continue;
             }
             let take_turn = || turn.take_once();
@@ -293,7 +281,7 @@ impl Shard {
         // The first shard has no other to join, so it need not wake to find that it is idle.
         let review_at = (self.members[0].number != REPLICATOR || self.members[0].load > 0.01)
             .then_some(self.reviewed_at + SHARD_REVIEW);
-        let deadlines = self.members.iter().filter_map(Member::deadline);
+        let deadlines = self.members.iter().filter_map(|it| it.part.deadline());
         let deadline = deadlines.chain(review_at).min();
 
         if let [only] = &mut self.members[..] {

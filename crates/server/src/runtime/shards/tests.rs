@@ -1,11 +1,12 @@
 //! Shards whose parts run whatever they are mailed.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use super::*;
-use crate::limits::{SHARD_OVERRUN, SHARD_REVIEW};
+use crate::limits::{LONGEST_SHARD_WAIT, SHARD_OVERRUN, SHARD_REVIEW};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::reactor::Reactor;
 
@@ -134,6 +135,30 @@ fn turns_that_never_end_hold_up_neither_the_parts_nor_other_turns() {
 
     drop((shut, sender));
     assert_eq!(receiver.iter().count(), 10);
+}
+
+#[test]
+fn on_a_node_that_batches_a_turn_loses_its_shard_for_running_long_but_not_for_a_short_wait() {
+    let rig = Rig::start();
+    rig.shards.node.set_batching(true);
+    // Says whether the turn's part was run before the turn ended, which takes another thread.
+    let is_relieved_of = |turn: fn(&AtomicBool)| {
+        let ((sender, receiver), part) = (mpsc::channel(), rig.mailboxes[1].clone());
+        rig.post_turn(1, move || {
+            let has_run = Arc::new(AtomicBool::new(false));
+            let flag = has_run.clone();
+            part.post([Box::new(move || flag.store(true, SeqCst)) as Work]);
+            turn(&has_run);
+            sender.send(has_run.load(SeqCst)).is_err()
+        });
+        receiver.recv_timeout(PATIENCE).unwrap()
+    };
+
+    eventually(|| !is_relieved_of(|_| thread::sleep(LONGEST_SHARD_WAIT * 3 / 4)));
+    assert!(is_relieved_of(|has_run| while !has_run.load(SeqCst) {}));
+    assert!(is_relieved_of(
+        |has_run| eventually(|| has_run.load(SeqCst))
+    ));
 }
 
 #[test]
