@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::audit::{check, seal_of};
-use super::query::PARTNER;
+use super::brief::Brief;
+use super::query::{OUTPUT, PARTNER};
 use super::sorted::FeedSet;
 use super::usage::Usage;
 use super::watchers::{Lease, Watchers};
@@ -19,12 +20,9 @@ use crate::plan::{Datum, Filter, RowRef};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedId(pub u32);
 
-/// What each update reads comes first, so that it lies in few cache lines.
+/// What a test reads comes first, so that it lies in few cache lines.
 #[repr(C, align(64))]
 pub(super) struct Feed {
-    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
-    /// cache misses.
-    shortcuts: [Shortcut; 2],
     comparisons: usize,
     patterns: usize,
     /// How many of its holds are those of watchers.
@@ -40,6 +38,9 @@ pub(super) struct Feed {
     pub(super) holders: usize,
     /// The derived feeds that come to this one. Each is one of its holders.
     pub(super) followers: FeedSet,
+    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
+    /// cache misses.
+    shortcuts: [Shortcut; 2],
     pub(super) query: LiveQuery,
     /// How many holds each connection has.
     pub(super) watchers: BTreeMap<u64, u32>,
@@ -72,6 +73,10 @@ pub(super) type Point = ([u16; 2], [u128; 2]);
 pub(super) struct OpenFeeds {
     /// By id.
     pub(super) feeds: Vec<Option<Feed>>,
+    /// By id, whether a feed is open and has not been given up on. Every charge asks, and this stays in the cache.
+    wanted: Vec<bool>,
+    /// By id, those that are known.
+    briefs: Vec<Option<Brief>>,
     free: Vec<FeedId>,
     pub(super) watchers: Watchers,
     pub(super) work_budget: WorkBudget,
@@ -149,6 +154,25 @@ impl Feed {
         old
     }
 
+    /// The feeds that are told what becomes of it.
+    pub(super) fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
+        let is_watched = self.holders > self.followers.len();
+        (self.followers.iter().copied()).chain(is_watched.then_some(id))
+    }
+
+    /// What a row that finds it counts as, in updates, if that needs no test. A join also tests rows that it has found by their partners.
+    pub(super) fn exact_charge(&self) -> Option<u16> {
+        let is_exact =
+            self.query.is_on_one_table() && self.anchors.as_ref()?.are_exact && self.patterns == 0;
+        is_exact.then(|| u16::try_from(1 + self.comparisons / COMPARISONS_PER_UPDATE).ok())?
+    }
+
+    /// Starts to fetch what a move reads.
+    pub(super) fn prefetch_contents(&self) {
+        self.query.prefetch();
+        self.anchors.iter().for_each(Anchors::prefetch);
+    }
+
     pub(super) fn check_seals(&self) {
         self.query.check_seal();
         let seal = seal_of((&self.shortcuts, &self.anchors));
@@ -188,6 +212,8 @@ impl OpenFeeds {
     pub(super) fn reserve(&mut self) -> FeedId {
         self.free.pop().unwrap_or_else(|| {
             self.feeds.push(None);
+            self.wanted.push(false);
+            self.briefs.push(None);
             self.work_budget.add_id();
             self.usage.add_id();
             FeedId(self.feeds.len() as u32 - 1)
@@ -195,19 +221,20 @@ impl OpenFeeds {
     }
 
     pub(super) fn insert(&mut self, id: FeedId, feed: Feed) {
+        self.wanted[id.place()] = !feed.is_given_up;
         self.feeds[id.place()] = Some(feed);
     }
 
     /// Takes out the feeds that pass a test, for `insert` to put back.
     pub(super) fn lift(&mut self, test: impl Fn(&Feed) -> bool) -> Vec<(FeedId, Feed)> {
-        let slots = (0..).map(FeedId).zip(&mut self.feeds);
-        slots
-            .filter_map(|(id, slot)| Some((id, slot.take_if(|feed| test(feed))?)))
+        let ids = (0..self.id_count() as u32).map(FeedId);
+        ids.filter_map(|id| Some((id, self.lift_one(id, &test)?)))
             .collect()
     }
 
     /// The same for one, if it is open.
-    pub(super) fn lift_one(&mut self, id: FeedId, test: fn(&Feed) -> bool) -> Option<Feed> {
+    pub(super) fn lift_one(&mut self, id: FeedId, test: impl Fn(&Feed) -> bool) -> Option<Feed> {
+        self.drop_brief(id);
         self.feeds[id.place()].take_if(|feed| test(feed))
     }
 
@@ -219,8 +246,9 @@ impl OpenFeeds {
         self.feeds[id.place()].as_ref()
     }
 
+    #[inline]
     pub(super) fn is_wanted(&self, id: FeedId) -> bool {
-        self.find(id).is_some_and(|feed| !feed.is_given_up)
+        self.wanted[id.place()]
     }
 
     #[inline]
@@ -229,15 +257,48 @@ impl OpenFeeds {
     }
 
     pub(super) fn get_mut(&mut self, id: FeedId) -> &mut Feed {
-        self.feeds[id.place()].as_mut().expect("the feed is open")
+        self.with_watchers(id).0
+    }
+
+    pub(super) fn with_watchers(&mut self, id: FeedId) -> (&mut Feed, &mut Watchers) {
+        self.drop_brief(id);
+        let feed = self.feeds[id.place()].as_mut().expect("the feed is open");
+        (feed, &mut self.watchers)
+    }
+
+    #[inline]
+    pub(super) fn brief(&mut self, id: FeedId) -> Brief {
+        let feed = || self.feeds[id.place()].as_ref().expect("the feed is open");
+        *self.briefs[id.place()].get_or_insert_with(|| Brief::of(id, feed()))
+    }
+
+    pub(super) fn check_brief(&self, id: FeedId) {
+        let is_true = |it| self.find(id).is_some_and(|feed| Brief::of(id, feed) == it);
+        check(self.briefs[id.place()].is_none_or(is_true), "brief");
+    }
+
+    fn drop_brief(&mut self, id: FeedId) {
+        self.check_brief(id);
+        self.briefs[id.place()] = None;
+    }
+
+    #[cfg(test)]
+    pub(super) fn flip_bit_in_brief(&mut self, id: FeedId) {
+        self.brief(id);
+        self.briefs[id.place()].as_mut().unwrap().flip_bit();
     }
 
     /// Returns the feed if that was its last holder.
     pub(super) fn release(&mut self, id: FeedId) -> Option<Feed> {
+        self.drop_brief(id);
         let slot = &mut self.feeds[id.place()];
         slot.as_mut().expect("the feed is open").holders -= 1;
         let feed = slot.take_if(|feed| feed.holders == 0)?;
         check(feed.followers.is_empty(), "followers");
+        check(
+            std::mem::take(&mut self.wanted[id.place()]) != feed.is_given_up,
+            "flags",
+        );
         self.work_budget.forget(id);
         self.usage.forget(id);
         self.free.push(id);
@@ -247,8 +308,14 @@ impl OpenFeeds {
     /// Starts to fetch what a [test](Self::test) reads and writes.
     #[inline]
     pub(super) fn prefetch(&self, id: FeedId) {
-        reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
+        if self.briefs[id.place()].is_none_or(|it| it.exact_charge == 0) {
+            reprise_store::prefetch_lines(&raw const self.feeds[id.place()], 3);
+        }
         reprise_store::prefetch(&self.usage.matching[id.place()]);
+    }
+
+    pub(super) fn prefetch_whole(&self, id: FeedId) {
+        reprise_store::prefetch(&self.feeds[id.place()]);
     }
 
     /// Whether a row passes one side of a feed's filter.
@@ -304,6 +371,22 @@ impl OpenFeeds {
         is_passed
     }
 
+    /// The same for a row that has found a feed with no join. If its anchors are exact, that was the test.
+    #[inline(always)]
+    pub(super) fn confirm(
+        &mut self,
+        id: FeedId,
+        row: RowRef<'_>,
+        point: &mut Option<Point>,
+    ) -> bool {
+        let charge = self.brief(id).exact_charge;
+        if charge == 0 || !self.is_wanted(id) {
+            return self.test_at(id, OUTPUT, row, point);
+        }
+        self.charge_updates(id, charge.into());
+        true
+    }
+
     /// Takes back the charge for a partner that passed, now that something has come of it.
     pub(super) fn refund_test(&mut self, id: FeedId) {
         self.work_budget.refund(id, self.get(id).comparisons);
@@ -312,6 +395,7 @@ impl OpenFeeds {
     pub(super) fn give_up_on(&mut self, id: FeedId) {
         let feed = self.get_mut(id);
         if !feed.has_ended && !std::mem::replace(&mut feed.is_given_up, true) {
+            self.wanted[id.place()] = false;
             self.work_budget.forget(id);
             self.usage.forget(id);
             self.unsilenced.push(id);
