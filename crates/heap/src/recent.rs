@@ -19,6 +19,7 @@ const LARGEST_BYTES: usize = class_bytes(CLASSES - 1);
 const KEPT_BYTES_PER_CLASS: usize = 16 << 10;
 
 /// mimalloc, behind those blocks.
+#[cfg_attr(debug_assertions, expect(unreachable_pub))]
 pub struct Allocator;
 
 /// Free blocks of one size. Each begins with the address of the next.
