@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed};
 use std::{env, fs};
 
-use crate::recent;
+use mimalloc::MiMalloc;
 
 /// Names a file that is to hold how many bytes more are allocated than when the node began.
 const VARIABLE: &str = "REPRISE_HEAP_FILE";
@@ -14,7 +14,7 @@ const VARIABLE: &str = "REPRISE_HEAP_FILE";
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 static BYTES: AtomicIsize = AtomicIsize::new(0);
 
-/// The usual allocator, which keeps that count if it has been asked for.
+/// mimalloc, which keeps that count if it has been asked for.
 pub struct Allocator;
 
 fn count(bytes: isize) {
@@ -23,30 +23,30 @@ fn count(bytes: isize) {
     }
 }
 
-// SAFETY: the usual allocator does all the work.
+// SAFETY: mimalloc does all the work.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count(layout.size() as isize);
         // SAFETY: the caller's promises are passed on.
-        unsafe { recent::Allocator.alloc(layout) }
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count(layout.size() as isize);
         // SAFETY: the same.
-        unsafe { recent::Allocator.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         count(size as isize - layout.size() as isize);
         // SAFETY: the same.
-        unsafe { recent::Allocator.realloc(block, layout, size) }
+        unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-(layout.size() as isize));
         // SAFETY: the same.
-        unsafe { recent::Allocator.dealloc(block, layout) }
+        unsafe { MiMalloc.dealloc(block, layout) }
     }
 }
 

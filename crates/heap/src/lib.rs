@@ -12,14 +12,13 @@
 mod ahead;
 #[cfg(debug_assertions)]
 mod counting;
-mod recent;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 #[cfg(not(debug_assertions))]
-pub use self::recent::Allocator;
+pub use mimalloc::MiMalloc as Allocator;
 
 #[cfg(debug_assertions)]
 pub use self::counting::Allocator;
