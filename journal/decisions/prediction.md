@@ -50,7 +50,19 @@ Each welcome brings a new copy of the schema, which was at first taken for a pub
 
 ## Time
 
-@@TIME@@
+The aim was 0.2 ms. It is met for predictions that follow one another, and **missed for one that follows a wait,** on the only machine that was tried: a virtual one whose other cores were full. These are medians of a whole `move_to`, from its arguments to its callbacks, in µs, from one run.
+
+| | Rust, 58 rows | Rust, 46,000 rows | TypeScript, 58 | TypeScript, 46,000 | Not predicted |
+|---|---|---|---|---|---|
+| Node 20, twenty in a row | 28 | 25 | 36 | 36 | 4 |
+| Chromium, twenty in a row | 30 | 35 | 30 | 45 | 5 |
+| Node 20, each after the last one's reply, at a load of about 60 | 228 | 172 | 256 | 276 | 34 |
+| The same, at a load of over 100 | 338 | 339 | 486 | 428 | 55 |
+| Chromium, each after a frame, at a load of over 100 | 605 | 575 | 690 | 655 | 220 |
+
+`cargo nextest run --workspace --test cluster --run-ignored only --no-capture prediction::measure` gives the rows for Node. The size of the view does not matter. What does is whether the code is in the processor's caches: a call that is not predicted at all is 8 to 44 times slower after a wait too. No function has a tenth of the profile. Faster packing of keys and identities, and a look-up by a unique index that makes no generator, were tried together, and made no difference that could be told from the noise.
+
+A game's first prediction took 1 to 16 ms, and once 25 under a profiler, since the engine compiles WebAssembly as it first runs it. The first scan of an index sorts its table, which Lanternfall does only for one row; that was not timed on a large table.
 
 ## The share
 

@@ -1,6 +1,7 @@
 // Times Lanternfall's predictions on a small view and a large one, and counts the share of the benchmarks' mix.
 //
-// Each time is of a whole call, from its arguments to its callbacks, after a wait that has let the caches go cold.
+// Each time is of a whole call, from its arguments to its callbacks. All but the bursts follow a wait, so the
+// processor's caches are cold.
 
 import { administer, below, connect, insist, oneOf, options, World } from "./rig.js";
 

@@ -38,6 +38,9 @@ test("a query covers a scan only if it holds for every row that could be in it",
     ["x IS NULL OR x < 5", [1, null], [1, null], true],
     ["NOT (zone BETWEEN 3 AND 4 OR zone = 9)", [0], [2], true],
     ["zone = 2 OR zone = 1 AND x = 3", [2], [2], true],
+    ["zone = 1 + 1", [1], [1], undefined],
+    ["1 = zone - 1", [1], [1], undefined],
+    ["CASE WHEN x = 0 OR zone = 1 OR x = 2 THEN FALSE END", [1], [1], undefined],
     ["zone < 300", [1], [1], undefined],
     ["zone = 1.5", [1], [1], undefined],
     ["zone = '1'::int", [1], [1], undefined],
@@ -55,6 +58,8 @@ test("a rule covers only the rows that it is sure to show to the caller", () => 
   const verdicts = (rule) =>
     [CALLER, "8".repeat(32)].map((who) => filterOfRule({ ...table, rule }, CALLER)(ownedBy(who)));
 
+  const admin = "1".padStart(32, "0");
+  assert.equal(filterOfRule({ ...table, rule: "owner = :caller" }, admin)(ownedBy(CALLER)), true);
   assert.deepEqual(verdicts(":caller = owner"), [true, false]);
   assert.deepEqual(verdicts("owner = :caller AND zone <> 1"), [undefined, false]);
   assert.deepEqual(verdicts("owner = :caller OR :caller IN (SELECT a FROM b)"), [true, undefined]);
