@@ -62,7 +62,7 @@ The aim was 0.2 ms. It is met for predictions that follow one another, and **mis
 
 `cargo nextest run --workspace --test cluster --run-ignored only --no-capture prediction::measure` gives the rows for Node. The size of the view does not matter. What does is whether the code is in the processor's caches: a call that is not predicted at all is 8 to 44 times slower after a wait too. No function has a tenth of the profile. Faster packing of keys and identities, and a look-up by a unique index that makes no generator, were tried together, and made no difference that could be told from the noise.
 
-A game's first prediction took 1 to 16 ms, and once 25 under a profiler, since the engine compiles WebAssembly as it first runs it. The first scan of an index sorts its table, which Lanternfall does only for one row; that was not timed on a large table.
+A game's first prediction took 1 to 16 ms, and once 25 under a profiler, since the engine compiles WebAssembly as it first runs it. The first scan of an index sorts its table once, which took 96 ms for 37,000 rows. Lanternfall does that only for one row.
 
 ## The share
 
