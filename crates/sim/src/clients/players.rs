@@ -153,6 +153,7 @@ impl Simulation {
                 let has_account = history.model().game.takes_accounts() && !id.is_multiple_of(3);
                 let account = || credentials(2 * id).filter(|_| has_account).map(|it| it.1);
                 config.compress = !id.is_multiple_of(4);
+                config.timestamps = id.is_multiple_of(3);
                 config.token = player.token.clone().or_else(account);
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),
