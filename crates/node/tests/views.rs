@@ -583,6 +583,11 @@ impl Rig {
                 Heard::KeptWithEvents(it.kept)
             }
             ToGateway::Sampled(it) => {
+                assert!(
+                    !it.outcomes
+                        .iter()
+                        .any(|it| matches!(it, SampleOutcome::Failed(_)))
+                );
                 let is_taken = |it: &_| matches!(it, SampleOutcome::Taken { .. });
                 Heard::Samples(it.outcomes.iter().map(is_taken).collect())
             }
