@@ -205,12 +205,17 @@ pub struct Tuning {
 }
 
 const SPARE_COPIES: usize = 6;
+/// For the heap, the threads' stacks and the program.
+const OTHER_MAPPINGS: u64 = 2500;
 
 impl Tuning {
     /// Each copy that is awake reserves 8 GiB of a process's addresses, of which there are 128 TiB at most. The rest is
     /// for the heap, for upgrades, and for the worlds that are placed before the directory hears that a node is full.
-    pub fn awake_copies_within(address_bytes: u64) -> usize {
-        (address_bytes / (9 << 30))
+    /// A copy also takes about four of the process's mappings, or six and a half if no other has its module.
+    pub fn awake_copies_within(address_bytes: Option<u64>, mappings: Option<u64>) -> usize {
+        let by_addresses = address_bytes.map_or(u64::MAX, |it| it / (9 << 30));
+        let by_mappings = mappings.map_or(u64::MAX, |it| it.saturating_sub(OTHER_MAPPINGS) / 7);
+        (by_addresses.min(by_mappings))
             .saturating_sub(SPARE_COPIES as u64)
             .clamp(2, 15_000) as usize
     }
@@ -257,7 +262,7 @@ impl Default for Tuning {
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
             least_loaded_bytes: 16 << 20,
-            awake_copies: Self::awake_copies_within(u64::MAX),
+            awake_copies: Self::awake_copies_within(None, None),
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,
@@ -351,4 +356,19 @@ pub struct Archiving {
     pub entries_per_turn: usize,
     /// The pieces of a snapshot that one job sends.
     pub pieces_per_job: usize,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Tuning;
+
+    #[test]
+    fn awake_copies_with_modules_of_their_own_fit_in_the_mappings_that_linux_allows_by_default() {
+        let tuning = Tuning {
+            awake_copies: Tuning::awake_copies_within(None, Some(65_530)),
+            ..Tuning::default()
+        };
+        assert!((9000..65_530 * 2 / 13).contains(&tuning.most_awake_copies()));
+        assert_eq!(Tuning::awake_copies_within(None, Some(1 << 20)), 15_000);
+    }
 }

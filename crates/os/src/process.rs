@@ -18,6 +18,12 @@ pub fn address_limit() -> Option<u64> {
     }
 }
 
+/// How many separate mappings of memory this process may have, if that is limited.
+pub fn mapping_limit() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok()?;
+    text.trim().parse().ok()
+}
+
 /// The user that this process acts as. It is 0 on Windows.
 pub fn user() -> u32 {
     cfg_select! {

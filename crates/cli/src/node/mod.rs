@@ -401,8 +401,10 @@ impl Node {
             // A longer time-out is for machines that stall, whose executors stall too.
             executor_lag: usual.executor_lag.max(peer_timeout),
             disk_stall: usual.disk_stall + (peer_timeout - usual.peer_timeout),
-            awake_copies: reprise_os::process::address_limit()
-                .map_or(usual.awake_copies, Tuning::awake_copies_within),
+            awake_copies: Tuning::awake_copies_within(
+                reprise_os::process::address_limit(),
+                reprise_os::process::mapping_limit(),
+            ),
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {
