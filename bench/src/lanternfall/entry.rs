@@ -43,7 +43,8 @@ fn is_full(seats: u32, entered: u32, present: u32) -> bool {
 pub(super) fn troubles(notes: &[Notes]) -> String {
     let mut counts = BTreeMap::<String, usize>::new();
     for page in notes {
-        let reasons = page.disconnections.iter().map(|it| it.reason.to_string());
+        let reasons = page.disconnections.iter().map(|it| &it.reason);
+        let reasons = reasons.chain(&page.waits).map(ToString::to_string);
         let refused = page.deeds.iter().filter(|it| !it.is_answered());
         let refusals = refused.map(|_| "a call was refused".to_owned());
         for trouble in page.faults.iter().cloned().chain(reasons).chain(refusals) {

@@ -184,7 +184,9 @@ impl History {
             _ => None,
         });
         let loss = |it: &Disconnection| format!("a player lost their node: {}", it.reason);
-        refusals.chain(self.notes.disconnections.iter().map(loss))
+        let wait = |it| format!("a player was told to wait: {it}");
+        let waits = self.notes.waits.iter().map(wait);
+        (refusals.chain(waits)).chain(self.notes.disconnections.iter().map(loss))
     }
 
     pub(crate) fn report_troubles(&self, report: &mut Report) {

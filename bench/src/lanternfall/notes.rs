@@ -45,6 +45,8 @@ pub(crate) struct Notes {
     pub(super) sightings: Vec<Sighting>,
     pub(super) samples: Vec<Sample>,
     pub(super) disconnections: Vec<Disconnection>,
+    /// Why a player was told to wait outside, for each time that one was.
+    pub(super) waits: Vec<Error>,
     pub(super) welcomes: Vec<Welcome>,
     pub(super) restorations: Vec<Restoration>,
     /// Changes to rows, and events, that players have put in their caches.
@@ -219,6 +221,7 @@ impl Notes {
             all.sightings.extend(part.sightings);
             all.samples.extend(part.samples);
             all.disconnections.extend(part.disconnections);
+            all.waits.extend(part.waits);
             all.welcomes.extend(part.welcomes);
             all.restorations.extend(part.restorations);
             all.rows_seen += part.rows_seen;

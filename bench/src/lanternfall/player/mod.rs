@@ -431,7 +431,8 @@ impl Bot for Player {
                 });
             }
             Event::Closed(error) => self.closed(error, core, notes, now),
-            Event::Rows { .. } | Event::Waiting { .. } => {}
+            Event::Waiting { reason, .. } => notes.waits.push(reason),
+            Event::Rows { .. } => {}
         }
     }
 
