@@ -84,6 +84,10 @@ pub struct Tuning {
     pub messages_in_flight: usize,
     /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
     pub uses_express_path: bool,
+    /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
+    pub replicator_workers: u8,
+    /// They get a thread for each so many events that wait for them. Fewer take less time than waking one does.
+    pub events_per_thread: usize,
     /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
     /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
@@ -185,6 +189,11 @@ pub struct Tuning {
     pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
+    /// While an executor is far behind, jobs run its coming calls to learn what to fetch, each for this many
+    /// entries. With 0 there are none, which suits a node that has no core to spare.
+    pub scouted_entries: usize,
+    /// They leave alone the calls that make fewer lookups, which their sessions' trails provide for.
+    pub least_scouted_lookups: usize,
     /// How often each node tells the fleet controller of its worlds, and the fleet controller makes a plan.
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
@@ -234,6 +243,7 @@ impl Tuning {
 }
 
 impl Default for Tuning {
+    #[expect(clippy::too_many_lines, reason = "it has a line for each field")]
     fn default() -> Self {
         Self {
             ping_interval: Duration::from_millis(20),
@@ -246,6 +256,8 @@ impl Default for Tuning {
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
             uses_express_path: true,
+            replicator_workers: 1,
+            events_per_thread: 32,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             receipt_lifetime: RECEIPT_LIFETIME,
@@ -294,6 +306,8 @@ impl Default for Tuning {
             snapshots: SnapshotOptions::default(),
             snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
+            scouted_entries: 64,
+            least_scouted_lookups: 24,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),

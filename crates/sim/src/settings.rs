@@ -209,6 +209,8 @@ impl Settings {
             allowed_http: Vec::from_iter(crate::caravans::SHOP.parse()),
             tuning: Tuning {
                 uses_express_path: self.tuning.uses_express_path != (self.odd_node == Some(node)),
+                // Nodes of one cluster differ in it, and a seed's draws stay as they are.
+                replicator_workers: 1 + ((self.segment_bytes + node.0) % 4) as u8,
                 ..self.tuning.clone()
             },
         }
@@ -315,6 +317,9 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         least_stay: LEAST_STAY,
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
+        // Backlogs are short, and calls read few rows.
+        scouted_entries: 2,
+        least_scouted_lookups: 1,
         // So that a few players fill a node, in some runs.
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,

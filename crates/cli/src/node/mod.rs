@@ -40,10 +40,21 @@ use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 2;
+/// On fewer, the jobs that run calls ahead of a replay would take their time from that replay.
+const LEAST_CORES_FOR_SCOUTS: usize = 4;
 /// Up to this many, there is one for each core. Small worlds run beside their gateways, and are most of a fleet's work.
 const FEW_GATEWAYS: usize = 4;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
 const MANY_GATEWAYS: usize = 8;
+
+/// The replicator has a worker for every so many cores, up to so many, unless the operator chooses.
+const CORES_PER_WORKER: usize = 2;
+const MANY_WORKERS: usize = 8;
+
+fn usual_workers() -> u8 {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    (cores / CORES_PER_WORKER).clamp(1, MANY_WORKERS) as u8
+}
 
 pub(crate) const MAX_OUTAGE_VARIABLE: &str = "REPRISE_MAX_OUTAGE_HOURS";
 
@@ -151,6 +162,12 @@ struct Node {
     /// Replicate every entry by Raft's own messages, which takes more processor time. Nodes may differ in this
     #[arg(long, env = "REPRISE_NO_EXPRESS_PATH")]
     no_express_path: bool,
+    /// The most threads that replicate worlds at the same time [default: one for every two cores, up to 8]
+    #[arg(long, env = "REPRISE_REPLICATOR_WORKERS", value_parser = clap::value_parser!(u8).range(1..=64))]
+    replicator_workers: Option<u8>,
+    /// How many waiting events are worth another of those threads
+    #[arg(long, hide = true, env = "REPRISE_EVENTS_PER_THREAD", value_parser = clap::value_parser!(u16).range(1..))]
+    events_per_thread: Option<u16>,
     /// The most threads that serve clients [default: one for every one to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
@@ -389,11 +406,11 @@ impl Node {
             view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,
             allowed_http: self.allow_http.clone(),
-            tuning: self.tuning(),
+            tuning: self.tuning(cores),
         })
     }
 
-    fn tuning(&self) -> Tuning {
+    fn tuning(&self, cores: usize) -> Tuning {
         let usual = Tuning::default();
         let peer_timeout = (self.peer_timeout_ms).map_or(usual.peer_timeout, Duration::from_millis);
         Tuning {
@@ -405,6 +422,7 @@ impl Node {
                 reprise_os::process::address_limit(),
                 reprise_os::process::mapping_limit(),
             ),
+            scouted_entries: usual.scouted_entries * usize::from(cores >= LEAST_CORES_FOR_SCOUTS),
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {
@@ -445,6 +463,10 @@ impl Node {
                 .map_or(usual.gathered_players, usize::from),
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             uses_express_path: !self.no_express_path,
+            replicator_workers: self.replicator_workers.unwrap_or_else(usual_workers),
+            events_per_thread: self
+                .events_per_thread
+                .map_or(usual.events_per_thread, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
             quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual
