@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
+use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
-use raft::{INVALID_ID, StateRole};
 use reprise_types::membership::VoterId;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
@@ -205,15 +205,7 @@ impl Group {
         if hello.is_barred && self.configuration.names(from.node) {
             self.recovery.barred_until = host.now() + self.settings.transfer_timeout;
         }
-        let is_first = self.hello_from(from.node).is_none();
         self.learn_from(from, hello, is_lone);
-        // Votes were asked of that node's last life, and none will come. Or else this copy now knows to give way.
-        let is_new_life = self.configuration.names(from.node) && !self.is_voter(from.id());
-        let is_asking_in_vain =
-            is_new_life && self.is_seated() && self.raft.raft.state == StateRole::PreCandidate;
-        if is_first && (is_asking_in_vain || self.gives_way()) {
-            self.election.campaign_at = None;
-        }
         if self.is_primary() || is_followed {
             self.introduce_to(from.node, host);
         }
@@ -264,19 +256,7 @@ impl Group {
     }
 
     fn reluctance(&self) -> Duration {
-        let reasons = u32::from(self.election.is_reluctant) + 2 * u32::from(self.gives_way());
-        self.settings.retry * RELUCTANCE * reasons
-    }
-
-    /// Whether it has rebooted, and a voter that has not has as good a log. That one can serve without a replay.
-    fn gives_way(&self) -> bool {
-        let is_as_good = |seat: VoterId| {
-            let hello = self
-                .hello_from(seat.node)
-                .filter(|_| self.life_of(seat.node) == Some(seat));
-            hello.is_some_and(|it| it.last >= self.log().last())
-        };
-        self.is_stand_in() && !self.is_forced() && self.configuration.lives().any(is_as_good)
+        self.settings.retry * RELUCTANCE * u32::from(self.election.is_reluctant)
     }
 
     /// Steps down, or stops following.

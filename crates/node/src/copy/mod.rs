@@ -31,7 +31,7 @@ use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, Moment, NodeId, WorldId};
+use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
 
 use crate::backup::match_expiry::MatchExpiry;
@@ -111,8 +111,6 @@ pub(crate) struct WorldCopy {
     era_begun: u64,
     /// It is being made again, because its disk was put back to when it was the only voter.
     is_outgrown: bool,
-    /// Until when it may put off its first load, for the sake of its seat.
-    seat_first_until: Option<Moment>,
 }
 
 impl WorldCopy {
@@ -131,7 +129,6 @@ impl WorldCopy {
             archiver: Archiver::new(log.archived, log.owed),
             due_snapshot: None,
             is_outgrown: false,
-            seat_first_until: Some(context.now() + context.tuning().node_lost),
             group: creation::start_group(log, context),
             intake: Intake::default(),
             beginner: Beginner::default(),
@@ -166,10 +163,6 @@ impl WorldCopy {
             is_nominated: false,
         };
         copy.sleep_from_the_start(asleep, context);
-        if !copy.sleep.is_asleep() && !copy.has_abandoned() {
-            // Its first turn would do this, but by then the log would have left the processor's cache.
-            copy.fence.review(&copy.group);
-        }
         copy
     }
 
@@ -359,9 +352,6 @@ impl WorldCopy {
         self.keep_pace(context);
         self.put_back_entries(context);
         self.fence.review(&self.group);
-        if self.awaits_seat(context) {
-            return;
-        }
         self.fetch_entries(context);
         self.keep_state(context);
 

@@ -7,9 +7,9 @@ use reprise_archive::Lull;
 use reprise_directory::{Departure, Placement, Weight};
 use reprise_replication::Group;
 use reprise_types::membership::{Configuration, Growth, LEAST_SEATS, VoterId};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::planted;
 use reprise_types::settings::WorldSettings;
-use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp, WorldId};
+use reprise_types::{LogIndex, Moment, NodeId, Position, Timestamp};
 
 use super::WorldCopy;
 use crate::copy::moves::lost_partner;
@@ -223,24 +223,6 @@ impl WorldCopy {
             && self.lifecycle.explain().is_none()
             && self.state_manager.stopped().is_none()
             && !self.fence.has_ended()
-    }
-
-    /// A world of two voters stands still until the one that has rebooted is seated, which needs no state. Loading
-    /// and replaying hundreds of worlds meanwhile would leave the log's threads no time for that.
-    pub(super) fn awaits_seat(&mut self, context: &mut Context<'_>) -> bool {
-        let group = &self.group;
-        self.seat_first_until.take_if(|until| {
-            group.configuration().voters.len() != LEAST_SEATS
-                || !group.is_stand_in()
-                || group.is_primary()
-                || context.world == WorldId::DIRECTORY
-                || context.has_come(*until)
-        });
-        let waits = self.seat_first_until.is_some();
-        if waits {
-            reached("node: a copy is seated before it loads");
-        }
-        waits
     }
 
     pub(crate) fn nominate(&mut self) {
