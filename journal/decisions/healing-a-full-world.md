@@ -45,7 +45,8 @@ There are none on a node that is batching, is short of memory or has under four 
 ## Slack while a voter is behind
 
 A voter that is 320 ms behind already told its peers. The primary now holds background timers to a hundredth of the thread meanwhile, and a backlog of ordinary timers to their half.
-Deep pipelines shrink as they do for a slow gateway: in the scheduler's model they went from all of the thread to 30%. Without that, a replica could never catch up with `transfer`.
+Deep pipelines shrink as they do for a slow gateway: in the scheduler's model they went from all of the thread to 30%. Otherwise one that fills the thread leaves a replica nothing to gain by.
+The account that newcomers of one address share is left alone.
 
 Players' own calls are not slowed. They would be refused to mend a world that is serving them, and giving way begins with background work.
 An absent voter slows nothing either, since it may be away for days.
@@ -53,7 +54,7 @@ An absent voter slows nothing either, since it may be away for days.
 ## Recent snapshots
 
 While the thread is over half busy, a world of over 1.25 GiB is in a hurry. Its snapshot is read back by one job for each 1.25 GiB, up to four. It is written without a rest between steps,
-and the copy rests for at most 10 s before the next. The last two were added after the runs below, and **have not been timed**.
+and the copy rests for at most 10 s before the next. The last two were added after the run at 4 GB, and **have not been timed by themselves**.
 
 | Not chosen | Why |
 |---|---|
@@ -71,7 +72,7 @@ The two found very different paces for the same load, so they compare poorly. Sc
 | 34c6607e | 9 | 11.4 s | 24.3 | 17.0 | 5.4 |
 | With scouts and slack | 17 | 6.8 | 28.8 | 21.3 | 5.5 |
 
-The second had no wrong answer, but **52,000 misses while a voter was down or behind,** which we did not look into. The first ran out of time before it gave that figure.
+The second had no wrong answer, but **52,000 misses while a voter was down or behind,** which the last run below may explain. The first ran out of time before it gave that figure.
 
 **At 4 GB,** `heavy-calls --full --seconds 20`, a guided build on an idle Zen 3 machine. Two runs went side by side, on 16 cores each, and both were stopped after 270 s.
 
@@ -86,10 +87,16 @@ A rebuild and a cold start were not reached, and there was no time to try each p
 the world had been filled, every node's newest snapshot was still from before the end of the filling. So the restart replayed all of the play. One job writes at about 200 MB/s, and rested for half of its time.
 The scenario's usual 60 s of play give that first snapshot more time than our 20 did.
 
+**At 2 GB, with everything,** on the eight cores, with 1,500 players and 10 s of play: a restart took 44 s. After an absence of 10 s the copy was not back 78 s later, when the run was stopped. Its logs showed three things.
+
+- Replay made 30,000 positions a second and play 21,000, so `r` was 0.7. Scouts had little of a core, and the executor still spent a quarter of its time in lookups.
+- The copy began from its own snapshot at position 242,000, while its peers had one at 1,012,000. Fetching that would have saved 25 s of replay, and so over a minute.
+- The scheduler was refusing costly calls from before the first kill. So the misses come at least partly from a thread that is 90% busy, and not from healing.
+
 ## What is left
 
+- **Fetch a peer's newer snapshot in place of a long replay.** Today a copy does so only if the log has been trimmed, or if it is losing ground.
 - **Time it again** at 4 GB with the usual 60 s, and with each part by itself.
 - **Write a snapshot's indexes side by side.** Each has its own sweep, but they share one packer.
 - **Scout timers.** A background job's reads are as cold as the calls', and its seed still depends on its position.
-- **Fetch a newer snapshot in place of a long replay.** Most of its packs would be here already, if it came from the same peer.
 - By the formula, 20 s needs `g` of 15 s at `r` = 0.55, with loading among them. So even then the snapshot may be only about 10 s old.

@@ -221,8 +221,9 @@ impl<T: PartialEq> Scheduler<T> {
             .accounts
             .get_mut(&id)
             .expect("an account is kept while it is in use");
-        let is_congested =
-            now < self.pacer.congested_until || (self.has_laggard && estimate.is_heavy);
+        // An address's account is heavy because many newcomers share it, and they are players like any other.
+        let is_pipeline = estimate.is_heavy && payer.address.is_none();
+        let is_congested = now < self.pacer.congested_until || (self.has_laggard && is_pipeline);
         account.on_settled(&payer, time, &estimate, is_congested);
         let has_next = account.place().is_none() && account.first().is_some();
         match Waste::of(timing, &payer) {
