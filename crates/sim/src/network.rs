@@ -176,6 +176,12 @@ impl Network {
         self.caps.0.insert(node, (cap, [Moment(0); 2]));
     }
 
+    /// Whether one of a node's queues is too long to take a packet.
+    pub(crate) fn is_dropping(&self, node: NodeId, now: Moment) -> bool {
+        let capped = self.caps.0.get(&node).filter(|it| now < it.0.until);
+        capped.is_some_and(|(cap, queues)| queues.iter().any(|&it| it > now + cap.queue))
+    }
+
     /// When a packet between a node and a client has passed the node's queue, if it joins that now.
     pub(crate) fn pass(&mut self, node: NodeId, way: Way, now: Moment) -> Moment {
         self.caps.pass(node, way, now)

@@ -45,6 +45,8 @@ const LEAST_GATHERED: usize = 2;
 const GATHERING_PAUSE: Duration = Duration::from_secs(10);
 /// A gathered world is spread again once it has one in this many more players than a primary gathers.
 const GATHERED_SLACK_DIVISOR: usize = 4;
+/// A copy whose node's network has been full for this long says that it is slow. One squeeze is over sooner.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a copy that has just started has to get its share, from its first invitation.
 const FILLING_TIME: Duration = Duration::from_secs(10);
 
@@ -54,6 +56,8 @@ pub(crate) struct Spread {
     inviters: BTreeMap<NodeId, (Option<BootId>, Moment)>,
     slow_until: BTreeMap<NodeId, Moment>,
     is_gateway_slow: bool,
+    /// Since when the node's network has had no room for newcomers.
+    full_since: Option<Moment>,
     recovered_at: Option<Moment>,
     prompt_since: Option<Moment>,
     /// When it may next invite players, or say that it is slow.
@@ -114,7 +118,15 @@ impl Spread {
     ) {
         let (now, round) = (context.now(), round(context));
         self.slow_until.retain(|_, until| now < *until);
+        // Each move costs packets, and each player whom it brings costs more. But gathering saves more than it costs.
+        let spacing = context.host.peers.write_spacing();
+        let tuning = context.tuning();
+        let has_room = spacing <= tuning.lag_for(Response::RefuseNewcomersForSpacing);
+        self.full_since = (!has_room).then(|| self.full_since.unwrap_or(now));
+        let stays_full = self.full_since.is_some_and(|it| now >= it + FULL_PATIENCE);
+        let own = players_at(context.config().node, delivery, context);
         let is_slow = std::mem::take(&mut self.is_gateway_slow)
+            || stays_full && own > tuning.spare_players
             || is_behind(delivery, Response::SeekReliefForExecutor, context);
         if is_slow {
             self.recovered_at = Some(now + round * RECOVERY_ROUNDS);
@@ -122,16 +134,9 @@ impl Spread {
         if self.recovered_at.is_some_and(|at| now < at) {
             self.slow_until.clear();
         }
-        // Each move costs packets, and each player whom it brings costs more. But gathering saves more than it costs.
-        let spacing = context.host.peers.write_spacing();
-        let has_room = spacing
-            <= context
-                .tuning()
-                .lag_for(Response::RefuseNewcomersForSpacing);
         self.prompt_since =
             (is_serving && !is_slow && has_room).then(|| self.prompt_since.unwrap_or(now));
 
-        let own = players_at(context.config().node, delivery, context);
         if is_slow && own > 0 && self.begin_round(context) {
             reached("node: a copy says that it is slow");
             self.gathering.next_at = now + GATHERING_PAUSE;

@@ -18,6 +18,9 @@ use crate::limits::{
     SPACING_PER_QUEUE, WRITE_LIMIT_SHARE,
 };
 
+/// What is left of a peak of writes after each period.
+const PEAK_FADING: f64 = 0.96;
+
 /// How a node stands after one round of pings.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
@@ -37,6 +40,8 @@ pub(super) struct Congestion {
     period: Period,
     /// Smoothed over a few periods.
     writes_per_s: f64,
+    /// The most that it has lately been. A lag holds commits up, and with them the writes, before it is noticed.
+    peak_writes_per_s: f64,
     /// The last period's queue, if anything lagged then.
     last_lag: Option<Duration>,
     limit: Option<Limit>,
@@ -120,6 +125,7 @@ impl Congestion {
         if let Some((before, after)) = self.period.writes.zip(load.writes) {
             let per_s = after.saturating_sub(before) as f64 / length.as_secs_f64();
             self.writes_per_s += (per_s - self.writes_per_s) / 3.0;
+            self.peak_writes_per_s = self.writes_per_s.max(self.peak_writes_per_s * PEAK_FADING);
         }
         self.period = Period {
             began_at: now,
@@ -147,7 +153,7 @@ impl Congestion {
     ) -> Duration {
         match &mut self.limit {
             Some(limit) if last_lag.is_some() => limit.lagged_at = now,
-            limit => *limit = Some(Limit::after(*limit, self.writes_per_s, now)),
+            limit => *limit = Some(Limit::after(*limit, self.peak_writes_per_s, now)),
         }
         self.longest = match queue.is_zero() {
             true => {
@@ -290,6 +296,30 @@ mod tests {
     fn a_strain_slows_watchers_but_never_enough_to_shut_newcomers_out() {
         let refusing = Tuning::default().lag_for(Response::RefuseNewcomersForSpacing);
         assert_eq!(play(|_| 20_000.0, |_| true).last_spacing, refusing);
+    }
+
+    /// Nothing commits during a stall, so few writes are being made by the time that it is noticed.
+    #[test]
+    fn two_stalls_of_every_link_shut_no_newcomer_out() {
+        let (mut congestion, tuning, mut writes) = (Congestion::default(), Tuning::default(), 0);
+        for turn in 0..1000_u32 {
+            let stalled_for = [100, 400].map(|it| turn.wrapping_sub(it));
+            let stalled_for = stalled_for.into_iter().find(|&it| it < 13);
+            let spacing_ms = congestion.applied().as_millis().max(33) as u64;
+            writes += u64::from(stalled_for.is_none()) * (120 + 20_000 / spacing_ms / 2);
+            let load = Load {
+                is_strained: false,
+                writes: Some(writes),
+            };
+            let queue = tuning.ping_interval * stalled_for.unwrap_or(0) / 2;
+            congestion.review(
+                queue,
+                load,
+                &tuning,
+                Moment(0) + tuning.ping_interval * turn,
+            );
+            assert!(congestion.spacing() <= tuning.lag_for(Response::RefuseNewcomersForSpacing));
+        }
     }
 
     #[test]

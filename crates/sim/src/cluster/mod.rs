@@ -335,6 +335,10 @@ impl Simulation {
             _ => None,
         };
         let old_state = state(self);
+        if address == Address::Replicator {
+            let is_dropping = self.network.is_dropping(node, self.now());
+            (self.process(node).waiting_writes).set_losing_packets(is_dropping);
+        }
         let run = || self.process(node).run(address, now, &mut effects);
         match (catch_if(is_tainted, run), address) {
             (Ok(()), Address::Executor(world)) => {

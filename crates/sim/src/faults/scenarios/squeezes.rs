@@ -69,6 +69,22 @@ impl Simulation {
         self.finish()
     }
 
+    /// Every queue is too short to make a ping seem late, so only its losses show that it is full.
+    pub(super) fn short_queues_overflow(&mut self) -> Checked {
+        self.settings.tuning.least_full_players = 0;
+        let world = self.play()?;
+        let cap = Cap {
+            packets_per_s: 1000,
+            queue: ms(2),
+            until: self.now() + ms(4000),
+        };
+        for voter in self.cast(world) {
+            self.network.cap(voter, cap);
+        }
+        self.run_for(ms(4000))?;
+        self.finish()
+    }
+
     /// No node hears another for a second. No link goes down, and the players are told and kept.
     pub(super) fn every_link_stalls(&mut self) -> Checked {
         let world = self.play()?;
