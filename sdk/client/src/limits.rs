@@ -53,6 +53,10 @@ pub(crate) const STRETCH_FACTOR: u32 = 4;
 pub(crate) const MAX_STRETCH: u32 = 16;
 /// ...though it makes none longer than this.
 pub(crate) const MAX_STRETCHED_WAIT: Duration = Duration::from_secs(2);
+/// A round trip that is this much longer than the link's shortest has been in a queue...
+pub(crate) const LEAST_QUEUE: Duration = Duration::from_millis(40);
+/// ...and an answer is awaited for this many times the rest before a ping, up to `MAX_ROUND_TRIP`.
+pub(crate) const QUEUES_PER_ANSWER: u32 = 6;
 /// No round trip counts for more than this, since one that was measured across a stall says little.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// They are halved again after this long without a silence that the usual waits would have taken for death.

@@ -72,6 +72,10 @@ namespace Reprise
         public const int StretchFactor = 4, MaxStretch = 16;
         /// <summary>...though it makes none longer than this.</summary>
         public const double MaxStretchedWait = 2000;
+        /// <summary>A round trip that is this much longer than the link's shortest has been in a queue...</summary>
+        public const double LeastQueue = 40;
+        /// <summary>...and an answer is awaited for this many times the rest before a ping, up to <c>MaxRoundTrip</c>.</summary>
+        public const double QueuesPerAnswer = 6;
         /// <summary>No round trip counts for more than this, since one that was measured across a stall says little.</summary>
         public const double MaxRoundTrip = 1000;
         /// <summary>They are halved again after this long without a silence that the usual waits would have taken for death.</summary>

@@ -58,6 +58,10 @@ export const MAX_EARLY_BYTES = 15 << 10;
 export const [STRETCH_FACTOR, MAX_STRETCH] = [4, 16];
 /** ...though it makes none longer than this. */
 export const MAX_STRETCHED_WAIT_MS = 2000;
+/** A round trip that is this much longer than the link's shortest has been in a queue... */
+export const LEAST_QUEUE_MS = 40;
+/** ...and an answer is awaited for this many times the rest before a ping, up to `MAX_ROUND_TRIP_MS`. */
+export const QUEUES_PER_ANSWER = 6;
 /** No round trip counts for more than this, since one that was measured across a stall says little. */
 export const MAX_ROUND_TRIP_MS = 1000;
 /** They are halved again after this long without a silence that the usual waits would have taken for death. */

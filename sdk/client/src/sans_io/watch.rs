@@ -11,8 +11,9 @@ use reprise_types::{Moment, probe};
 
 use crate::Patience;
 use crate::limits::{
-    CALM, FIRST_OPENING_WAIT, KEEPALIVE, MAX_DOUBT, MAX_EXCUSES, MAX_ROUND_TRIP, MAX_STALL,
-    MAX_STRETCH, MAX_STRETCHED_WAIT, OWN_PAUSE, RECOVERY_WAIT, STRETCH_FACTOR,
+    CALM, FIRST_OPENING_WAIT, KEEPALIVE, LEAST_QUEUE, MAX_DOUBT, MAX_EXCUSES, MAX_ROUND_TRIP,
+    MAX_STALL, MAX_STRETCH, MAX_STRETCHED_WAIT, OWN_PAUSE, QUEUES_PER_ANSWER, RECOVERY_WAIT,
+    STRETCH_FACTOR,
 };
 
 #[derive(Debug)]
@@ -24,6 +25,8 @@ pub(super) struct Watch {
     /// The lower of the last two measurements, so that one lost packet does not count. `None` until a socket has opened.
     pub(super) round_trip: Option<Duration>,
     last_measurement: Duration,
+    /// The least that has been measured on this link.
+    shortest: Duration,
     /// How many probes there have been, and when the last was sent if it is unanswered.
     probes: u32,
     probed_at: Option<Moment>,
@@ -59,6 +62,7 @@ impl Watch {
             calm_since: now,
             round_trip: None,
             last_measurement: Duration::ZERO,
+            shortest: Duration::ZERO,
             probes: 0,
             probed_at: None,
             heard_at: now,
@@ -78,6 +82,7 @@ impl Watch {
             stretch: self.stretch,
             round_trip: Some((opening / 2).min(MAX_ROUND_TRIP)),
             last_measurement: opening / 2,
+            shortest: opening / 2,
             ..Self::new(self.patience, now)
         };
     }
@@ -129,6 +134,7 @@ impl Watch {
         if let Some(sent) = self.probed_at.take_if(|_| number == self.probes) {
             let earlier = std::mem::replace(&mut self.last_measurement, now.since(sent));
             self.round_trip = Some(earlier.min(self.last_measurement).min(MAX_ROUND_TRIP));
+            self.shortest = self.shortest.min(self.last_measurement);
         }
     }
 
@@ -161,7 +167,14 @@ impl Watch {
         let wait = self.stretched(self.usual(self.patience.ping_after));
         let idle = self.heard_at + self.patience.idle.max(wait);
         let owed = |since: Moment| since.max(self.heard_at) + wait;
-        self.owed_since.map_or(idle, |since| owed(since).min(idle))
+        (self.owed_since).map_or(idle, |since| owed(since).min(idle) + self.queueing())
+    }
+
+    /// A call crosses a full network's queues more often than a ping, and a ping for each would keep them full.
+    fn queueing(&self) -> Duration {
+        let queue =
+            (self.round_trip.unwrap_or_default()).saturating_sub(self.shortest + LEAST_QUEUE);
+        (queue * QUEUES_PER_ANSWER).min(MAX_ROUND_TRIP)
     }
 
     pub(super) fn poll(&mut self, now: Moment) -> Option<Alarm> {

@@ -251,7 +251,10 @@ fn waits_follow_the_round_trip_but_not_one_late_answer_or_a_pong_that_came_unask
     };
     assert_eq!(wait_after(&[]), 200 + 3 * 40);
     assert_eq!(wait_after(&[40, 300]), 200 + 3 * 40);
-    assert_eq!(wait_after(&[300, 200]), 200 + 3 * 200);
+    assert_eq!(wait_after(&[300, 90]), 200 + 3 * 90);
+    // The opening showed a round trip of at most 60 ms, so 100 more than the allowance are a queue.
+    assert_eq!(wait_after(&[300, 200]), 200 + 3 * 200 + 6 * 100);
+    assert_eq!(wait_after(&[500, 400]), 200 + 3 * 400 + 1000);
     assert_eq!(wait_after(&[300, 200, 10]), 200 + 3 * 10);
 }
 

@@ -19,6 +19,8 @@ namespace Reprise
         /// <summary>The lower of the last two measurements, so that one lost packet does not count.</summary>
         private double? roundTrip;
         private double lastMeasurement;
+        /// <summary>The least that has been measured on this link.</summary>
+        private double shortest;
         /// <summary>How many probes there have been, and when the last was sent if it is unanswered.</summary>
         private int probes;
         private double? probedAt;
@@ -61,7 +63,7 @@ namespace Reprise
         /// <summary>Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more.</summary>
         public void Restart(double opening, double now)
         {
-            lastMeasurement = opening / 2;
+            shortest = lastMeasurement = opening / 2;
             roundTrip = Math.Min(lastMeasurement, Limits.MaxRoundTrip);
             owedSince = calmSince = heardAt = now;
             probedAt = arrivingSince = pingedAt = doubtedAt = null;
@@ -119,6 +121,7 @@ namespace Reprise
             if (probedAt == null || number != probes) return;
             roundTrip = Math.Min(Math.Min(lastMeasurement, now - probedAt.Value), Limits.MaxRoundTrip);
             lastMeasurement = now - probedAt.Value;
+            shortest = Math.Min(shortest, lastMeasurement);
             probedAt = null;
         }
 
@@ -162,8 +165,12 @@ namespace Reprise
             if (pingedAt.HasValue) return pingedAt.Value + Math.Max(AnswerWait, Math.Min(spent, Limits.MaxStall));
             var wait = Stretched(Usual(patience.PingAfterMs));
             var idle = heardAt + Math.Max(patience.IdleMs, wait);
-            return Math.Min(Math.Max(owedSince ?? double.PositiveInfinity, heardAt) + wait, idle);
+            return owedSince.HasValue ? Math.Min(Math.Max(owedSince.Value, heardAt) + wait, idle) + Queueing : idle;
         }
+
+        /// <summary>A call crosses a full network's queues more often than a ping, and a ping for each would keep them full.</summary>
+        private double Queueing =>
+            Math.Min(Math.Max((roundTrip ?? 0) - shortest - Limits.LeastQueue, 0) * Limits.QueuesPerAnswer, Limits.MaxRoundTrip);
 
         private double Usual(double least) => least + (roundTrip ?? 0) * 1.5;
 

@@ -8,6 +8,7 @@ import {
   CALM_MS,
   FIRST_OPENING_WAIT_MS,
   KEEPALIVE_MS,
+  LEAST_QUEUE_MS,
   MAX_DOUBT_MS,
   MAX_EXCUSES,
   MAX_ROUND_TRIP_MS,
@@ -15,6 +16,7 @@ import {
   MAX_STRETCH,
   MAX_STRETCHED_WAIT_MS,
   OWN_PAUSE_MS,
+  QUEUES_PER_ANSWER,
   RECOVERY_WAIT_MS,
   STRETCH_FACTOR,
 } from "../limits.js";
@@ -43,6 +45,8 @@ export class Watch {
   /** The lower of the last two measurements, so that one lost packet does not count. */
   #roundTrip: number | undefined;
   #lastMeasurement = 0;
+  /** The least that has been measured on this link. */
+  #shortest = 0;
   /** How many probes there have been, and when the last was sent if it is unanswered. */
   #probes = 0;
   #probedAt: number | undefined;
@@ -68,7 +72,7 @@ export class Watch {
 
   /** Starts on a new link, whose node owes a welcome. Opening it took two round trips, or more. */
   restart(openingMs: number, now: number): void {
-    this.#lastMeasurement = openingMs / 2;
+    this.#shortest = this.#lastMeasurement = openingMs / 2;
     this.#roundTrip = Math.min(this.#lastMeasurement, MAX_ROUND_TRIP_MS);
     this.#calmSince = this.#heardAt = this.#owedSince = now;
     this.#probedAt = this.#arrivingSince = this.#pingedAt = this.#doubtedAt = undefined;
@@ -117,6 +121,7 @@ export class Watch {
     if (this.#probedAt === undefined || number !== this.#probes) return;
     this.#roundTrip = Math.min(this.#lastMeasurement, now - this.#probedAt, MAX_ROUND_TRIP_MS);
     [this.#lastMeasurement, this.#probedAt] = [now - this.#probedAt, undefined];
+    this.#shortest = Math.min(this.#shortest, this.#lastMeasurement);
   }
 
   /** An answer takes a round trip or more, so a prompt one shows at once that a queue has gone. */
@@ -148,7 +153,14 @@ export class Watch {
     }
     const wait = this.#stretched(this.#usual(this.#patience.pingAfterMs));
     const idle = this.#heardAt + Math.max(this.#patience.idleMs, wait);
-    return Math.min(Math.max(this.#owedSince ?? Infinity, this.#heardAt) + wait, idle);
+    if (this.#owedSince === undefined) return idle;
+    return Math.min(Math.max(this.#owedSince, this.#heardAt) + wait, idle) + this.#queueing;
+  }
+
+  /** A call crosses a full network's queues more often than a ping, and a ping for each would keep them full. */
+  get #queueing(): number {
+    const queue = Math.max((this.#roundTrip ?? 0) - this.#shortest - LEAST_QUEUE_MS, 0);
+    return Math.min(queue * QUEUES_PER_ANSWER, MAX_ROUND_TRIP_MS);
   }
 
   /** What the silence calls for. */
