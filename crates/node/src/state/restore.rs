@@ -292,7 +292,7 @@ impl Restore {
             &mut Step::AwaitingMemory(ref snapshot, bytes) => {
                 let world = context.world;
                 self.is_refused_memory =
-                    world != WorldId::DIRECTORY && !context.host.reserve_memory(world, bytes);
+                    world != WorldId::DIRECTORY && !context.reserve_memory(bytes);
                 if self.is_refused_memory {
                     reached("node: a copy waits for memory");
                     return None;
