@@ -38,6 +38,22 @@ One lag earns no memory, so a single squeeze is forgotten as soon as before. A l
 
 **A stutter causes an election only if half of the peers are steady,** and only in favour of a voter that is. A peer that stutters still counts as a voter. A late process gives its disk four times as long: in the simulator, pauses of 38 ms passed for a stalled disk.
 
+## The first version did harm
+
+A second night of 30,000 ran it, on hosts that took 2 to 5 of 8 cores from four nodes. Invitations fell from 116,000 to 32,000, moves from a silent node from 22,000 to 6,000, and losses nearly ended.
+**But the spacing was 260 ms when calm, players were told to wait 82,000 times, and 446 of 2,647 matches were not entered.** The wrong guess was that a late node is late by its own doing.
+
+| What happened | The rule now |
+|---|---|
+| A machine's own pause made every link seem to have a queue | Queues and losses do not count for 300 ms after a ping has left 15 ms late, unless the losses go on for 600 |
+| So did a pause of most of its few busy peers | Only a queue that stands for 400 ms spaces writes beyond 200 ms, and so shuts the entrance |
+| A strain kept the spacing wherever a queue had left it | It falls back to 200 ms |
+| A node with 240 players and 1,000 writes a second slowed them for its host's sake | Lateness counts only above 6,000 writes a second for each gateway. Below that there is nothing to save |
+| Matches' players waited at a spacing of 500 ms | They never wait for the node |
+| Those who left were not replaced, so a third of the players went missing | While the entrance is shut, each who leaves makes room for one |
+
+Trying half the rate, and backing out if the lag stays, was not built. Stolen time comes and goes faster than such a trial takes.
+
 ## A bound on invitations
 
 | Option | Verdict |
@@ -56,7 +72,7 @@ Gathering now takes a thirty-second of a world in a round, and not 64 players. I
 
 348 matches were not entered because the world no longer existed. A gateway that told a player to wait, for up to 30 s, told the match nothing, and it expired after 10. The night did not record who waited, so only the path is confirmed.
 
-- A match's players now pass a node that is full. They wait only at one that has nothing left to give up, and the match then counts as used until they are due back.
+- A match's players now pass a node that is full. They wait only if the match itself is refusing calls, and it then counts as used until they are due back.
 - No wait is longer than six seconds and the time for which the node has been full. One bad second during a rush used to send players away for 25 s.
 
 **A player who crosses between lasting worlds is still a newcomer.** The second node cannot see their first session, so they would need a signed pass, which every game would have to carry from one client to the next.

@@ -148,6 +148,8 @@ pub struct Tuning {
     pub executor_lag: Duration,
     /// A node with fewer players than this refuses no newcomer, however far behind it is.
     pub least_full_players: usize,
+    /// So many writes in a second cost a gateway little, so making fewer is no cure for a lack of processor time.
+    pub cheap_writes_per_s: u32,
     /// The calls that a gateway may always have in flight to a world, however long they wait.
     pub least_window: usize,
     /// A session that has lately had this many calls in flight waits where others would be refused.
@@ -276,6 +278,7 @@ impl Default for Tuning {
             queue_delay: Duration::from_millis(50),
             executor_lag: Duration::from_millis(160),
             least_full_players: 200,
+            cheap_writes_per_s: 6000,
             least_window: 16,
             deep_pipeline: 16,
             lost_entries: 1 << 16,

@@ -2,8 +2,8 @@
 //!
 //! A full node that went on taking players would soon serve none of them. So any stage that is full shuts the entrance.
 //! It then opens by degrees, since a player's load shows only some time after their welcome. Whoever resumes a session is
-//! inside already, and never comes here. The players of a match were admitted by whoever made it, and those who are in
-//! cannot play without the rest. So they wait only once the node has nothing else to give up.
+//! inside already, and never comes here. Nor do the players of a match, who were admitted by whoever made it.
+//! While it is shut, each player who leaves makes room for another.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,16 +21,7 @@ use crate::limits::{
 #[derive(Default)]
 pub struct Entrance {
     players: AtomicUsize,
-    turns: [Mutex<Turns>; 2],
-}
-
-/// Who asks to be let in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Entrant {
-    /// Anyone with a new session.
-    Newcomer,
-    /// One who is on their way from another world, as into a match.
-    Expected,
+    turns: Mutex<Turns>,
 }
 
 #[derive(Default)]
@@ -39,6 +30,8 @@ struct Turns {
     full_at: Option<Moment>,
     /// When it was first full since then.
     shut_at: Moment,
+    /// The players that it had then, which it may go on having.
+    room: usize,
     /// Newcomers have been let in at the present rate up to here.
     admitted_through: Moment,
     /// When the last who was refused is to come back.
@@ -46,14 +39,14 @@ struct Turns {
 }
 
 impl Turns {
-    fn shut(&mut self, now: Moment) {
+    fn shut(&mut self, players: usize, now: Moment) {
         let opening = ENTRANCE_SHUT_TIME + ENTRANCE_DOUBLING_TIME * ENTRANCE_DOUBLINGS;
         if self
             .full_at
             .replace(now)
             .is_none_or(|it| now > it + opening)
         {
-            self.shut_at = now;
+            (self.shut_at, self.room) = (now, players);
         }
     }
 
@@ -85,21 +78,20 @@ impl Entrance {
     /// Some stage of the whole node is full.
     pub fn on_full(&self, tuning: &Tuning, now: Moment) {
         if self.is_crowded(tuning) {
-            self.turns(Entrant::Newcomer).shut(now);
+            self.turns().shut(self.players.load(Relaxed), now);
         }
     }
 
-    /// It is so full that calls are next to be given up.
+    /// It is so full that calls are next to be given up, so no one who leaves is replaced.
     pub fn on_overrun(&self, tuning: &Tuning, now: Moment) {
         self.on_full(tuning, now);
-        if self.is_crowded(tuning) {
-            self.turns(Entrant::Expected).shut(now);
-        }
+        let mut turns = self.turns();
+        turns.room = turns.room.min(self.players.load(Relaxed));
     }
 
     /// Lets a newcomer in, or says how long they are to wait.
-    pub fn admit(&self, entrant: Entrant, now: Moment) -> Result<(), Duration> {
-        let mut turns = self.turns(entrant);
+    pub fn admit(&self, now: Moment) -> Result<(), Duration> {
+        let mut turns = self.turns();
         let Some(opens_at) = turns.full_at.map(|it| it + ENTRANCE_SHUT_TIME) else {
             return Ok(());
         };
@@ -108,18 +100,21 @@ impl Entrance {
             turns.full_at = None;
             return Ok(());
         }
+        if self.players.load(Relaxed) < turns.room {
+            return Ok(());
+        }
         let turn = (turns.admitted_through.max(opens_at)).max(now - SHORTEST_NEWCOMER_WAIT);
         if turn <= now {
             turns.admitted_through = turn + self.gap() / (1 << doublings);
             return Ok(());
         }
         drop(turns);
-        Err(self.turn_away(entrant, now))
+        Err(self.turn_away(now))
     }
 
     /// How long a newcomer is to wait. They come back one by one, so that refusing them again costs little.
-    pub fn turn_away(&self, entrant: Entrant, now: Moment) -> Duration {
-        let mut turns = self.turns(entrant);
+    pub fn turn_away(&self, now: Moment) -> Duration {
+        let mut turns = self.turns();
         let mut next = turns.last_return.max(now + SHORTEST_NEWCOMER_WAIT) + self.gap();
         if next > now + turns.longest_wait() {
             next = now + turns.longest_wait() / 2;
@@ -133,10 +128,8 @@ impl Entrance {
         Duration::from_secs(1) / per_s as u32
     }
 
-    fn turns(&self, entrant: Entrant) -> MutexGuard<'_, Turns> {
-        self.turns[entrant as usize]
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
+    fn turns(&self) -> MutexGuard<'_, Turns> {
+        self.turns.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -156,15 +149,16 @@ mod tests {
 
     #[test]
     fn a_node_with_few_players_refuses_no_one() {
-        assert_eq!(full_with(10).admit(Entrant::Newcomer, Moment(0)), Ok(()));
+        assert_eq!(full_with(10).admit(Moment(0)), Ok(()));
     }
 
     #[test]
-    fn those_who_are_expected_wait_only_at_a_node_that_is_overrun() {
+    fn one_who_leaves_makes_room_for_another_unless_the_node_is_overrun() {
         let entrance = full_with(5000);
-        assert_eq!(entrance.admit(Entrant::Expected, Moment(0)), Ok(()));
+        entrance.on_departure();
+        assert_eq!(entrance.admit(Moment(0)), Ok(()));
         entrance.on_overrun(&Tuning::default(), Moment(0));
-        assert!(entrance.admit(Entrant::Expected, Moment(0)).is_err());
+        assert!(entrance.admit(Moment(0)).is_err());
     }
 
     #[test]
@@ -173,7 +167,7 @@ mod tests {
         let mut returns = BinaryHeap::from_iter((0..2000).map(|it| Reverse(Moment(it * 1000))));
         while let Some(Reverse(now)) = returns.pop() {
             assert!(now < Moment(0) + Duration::from_secs(16));
-            let wait = entrance.admit(Entrant::Newcomer, now).err();
+            let wait = entrance.admit(now).err();
             returns.extend(wait.map(|it| Reverse(now + it)));
         }
     }
@@ -183,9 +177,7 @@ mod tests {
         let entrance = full_with(5000);
         let admitted_in = |second: i64| {
             let times = (0..10_000).map(|it| Moment(second * 1_000_000 + it * 100));
-            times
-                .filter(|&now| entrance.admit(Entrant::Newcomer, now).is_ok())
-                .count()
+            times.filter(|&now| entrance.admit(now).is_ok()).count()
         };
         let admitted = Vec::from_iter((0..14).map(admitted_in));
 
@@ -196,9 +188,7 @@ mod tests {
     #[test]
     fn those_who_are_refused_together_come_back_apart_and_within_a_bound() {
         let entrance = full_with(5000);
-        let waits = Vec::from_iter(
-            (0..10_000).map(|_| entrance.admit(Entrant::Newcomer, Moment(0)).unwrap_err()),
-        );
+        let waits = Vec::from_iter((0..10_000).map(|_| entrance.admit(Moment(0)).unwrap_err()));
 
         assert_eq!(waits[100] - waits[0], Duration::from_secs(1));
         let bounds = SHORTEST_NEWCOMER_WAIT..=LONGEST_NEWCOMER_WAIT;

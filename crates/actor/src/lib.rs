@@ -57,7 +57,7 @@ pub use directory_snapshot::{
 };
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
-pub use entrance::{Entrance, Entrant};
+pub use entrance::Entrance;
 pub use frozen_views::{FrozenViews, ReadJobs};
 pub use idempotency_key::{date_of_key, dated_key, hash_of_key};
 pub use lag::Response;

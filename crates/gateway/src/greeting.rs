@@ -7,9 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use rand::Rng;
-use reprise_actor::{
-    DirectorySnapshot, Entrant, Payer, Process, Proposal, ToReplicator, unknown_world,
-};
+use reprise_actor::{DirectorySnapshot, Payer, Process, Proposal, ToReplicator, unknown_world};
 use reprise_api::Route;
 use reprise_auth::{Bearer, Need, revoked};
 use reprise_directory as directory;
@@ -58,21 +56,18 @@ pub(super) fn out_of_turn() -> Error {
     ErrorCode::Malformed.because("say hello, then wait to be welcomed")
 }
 
-/// Lets a new session in, or says how long it is to wait.
+/// Lets a new session in, or says how long it is to wait. A match's players wait only if the match itself is overloaded.
 fn admit_newcomer(
     process: &Process,
     route: &WorldRoute,
     is_match: bool,
     now: Moment,
 ) -> Result<(), Duration> {
-    let entrant = match is_match {
-        true => Entrant::Expected,
-        false => Entrant::Newcomer,
-    };
     let entrance = &process.entrance;
     match route.admission.is_full(now) && entrance.is_crowded(&process.config.tuning) {
-        true => Err(entrance.turn_away(entrant, now)),
-        false => entrance.admit(entrant, now),
+        true => Err(entrance.turn_away(now)),
+        false if is_match => Ok(()),
+        false => entrance.admit(now),
     }
 }
 

@@ -387,6 +387,8 @@ pub(crate) const LEAST_WRITE_SPACING: Duration = Duration::from_millis(50);
 pub(crate) const MAX_WRITE_SPACING: Duration = Duration::from_millis(500);
 /// It is at least this many times the queue. One that has grown long at once means that much has to go.
 pub(crate) const SPACING_PER_QUEUE: u32 = 2;
+/// It shuts newcomers out only for a queue that has stood for so many periods. A peer's pause is over sooner.
+pub(crate) const LASTING_QUEUE_PERIODS: u32 = 4;
 /// A node that has met its limit twice keeps to this share of the writes that it was then making...
 pub(crate) const WRITE_LIMIT_SHARE: f64 = 0.8;
 /// ...for the first of these times. That doubles whenever it meets the limit again, up to the second.

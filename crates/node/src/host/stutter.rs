@@ -19,10 +19,13 @@ const SUSPECT_FOR: Duration = Duration::from_secs(120);
 const LATENESS: Duration = Duration::from_millis(4);
 const AVERAGED_PINGS: u32 = 16;
 const LONGEST_COUNTED: Duration = Duration::from_millis(15);
+/// A ping that is later than that shows in the round trips for this long.
+const HOLD_UP_ECHO: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(crate) struct Stutter {
     lateness: Duration,
+    held_up_at: Option<Moment>,
     window_began: Option<Moment>,
     lost: Duration,
     bad_windows: u32,
@@ -40,6 +43,9 @@ impl Stutter {
         has_steady_peer: impl FnOnce() -> bool,
     ) {
         self.lost += now.since(due);
+        if now.since(due) > LONGEST_COUNTED {
+            self.held_up_at = Some(now);
+        }
         self.lateness = (self.lateness * (AVERAGED_PINGS - 1)
             + now.since(due).min(LONGEST_COUNTED))
             / AVERAGED_PINGS;
@@ -63,6 +69,11 @@ impl Stutter {
     /// Whether it has been held up again and again in the last moments, so that it should do less.
     pub(crate) fn is_late(&self) -> bool {
         self.lateness > LATENESS
+    }
+
+    /// Whether its own hold-up may be what has made its latest pings slow.
+    pub(crate) fn was_held_up(&self, now: Moment) -> bool {
+        self.held_up_at.is_some_and(|it| now < it + HOLD_UP_ECHO)
     }
 
     /// Whether a peer would make a better primary.

@@ -4,6 +4,10 @@
 //! is this node's own. A node is also *strained* by a short queue that drops packets, and by full processors, of which
 //! writes take much. While any of those lasts, the least time between two writes to a watcher grows. It then shrinks.
 //!
+//! Much else makes pings late, such as a host that takes processor time away, and fewer writes are no cure for that. So
+//! a queue does not count just after the node's own hold-up, lateness does not count once writes are few, and only a queue
+//! that lasts spaces writes so far that newcomers wait.
+//!
 //! That alone would find the limit every few seconds, each time with a queue. So a node that meets it twice remembers
 //! how many writes it was making, and stays below that for a while.
 
@@ -14,18 +18,26 @@ use reprise_types::Moment;
 use reprise_types::probe::reached;
 
 use crate::limits::{
-    LEAST_WRITE_SPACING, LIMIT_MEMORY, MAX_WRITE_SPACING, PINGS_PER_PERIOD, SPACING_DECAY_TIME,
-    SPACING_PER_QUEUE, WRITE_LIMIT_SHARE,
+    LASTING_QUEUE_PERIODS, LEAST_WRITE_SPACING, LIMIT_MEMORY, MAX_WRITE_SPACING, PINGS_PER_PERIOD,
+    SPACING_DECAY_TIME, SPACING_PER_QUEUE, WRITE_LIMIT_SHARE,
 };
 
 /// What is left of a peak of writes after each period.
 const PEAK_FADING: f64 = 0.96;
 
+/// Losses that go on for this long are the network's, whatever else is wrong.
+const LASTING_LOSSES: Duration = Duration::from_millis(600);
+
 /// How a node stands after one round of pings.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
-    /// Whether it is short of processor time, or loses packets.
-    pub is_strained: bool,
+    /// Whether it is short of processor time.
+    pub is_late: bool,
+    /// Whether its links lose packets.
+    pub is_losing: bool,
+    /// Whether it has just been held up for long enough to have made its own pings slow.
+    pub was_held_up: bool,
+    pub gateways: u8,
     /// How often it has ever written to a client, or `None` if it has too few players for that to matter.
     pub writes: Option<u64>,
 }
@@ -33,8 +45,10 @@ pub(crate) struct Load {
 #[derive(Default)]
 pub(super) struct Congestion {
     spacing: Duration,
-    /// What `spacing` may come to. Less is given up for a strain, which may have another cause.
-    longest: Duration,
+    /// For how many periods in a row there has been a queue, and when there last was one that lasted.
+    queued_periods: u32,
+    overflowed_at: Option<Moment>,
+    losing_since: Option<Moment>,
     /// Whether the queue is so long that packets are about to be dropped, and a period is too long to wait.
     is_braking: bool,
     period: Period,
@@ -101,6 +115,14 @@ impl Congestion {
         now: Moment,
     ) -> Option<Duration> {
         let before = self.applied();
+        // A machine that has been paused also sends packets again that were never lost, but only for a moment.
+        self.losing_since = load.is_losing.then(|| self.losing_since.unwrap_or(now));
+        let is_real = !load.was_held_up
+            || self
+                .losing_since
+                .is_some_and(|it| now > it + LASTING_LOSSES);
+        let (queue, is_losing) = (queue * u32::from(is_real), load.is_losing && is_real);
+        let load = Load { is_losing, ..load };
         self.is_braking = load.writes.is_some() && queue > tuning.lag_for(Response::HoldWrites);
         self.advance(queue, load, tuning, now);
         Some(self.applied()).filter(|&it| it != before)
@@ -113,7 +135,10 @@ impl Congestion {
 
     fn advance(&mut self, queue: Duration, load: Load, tuning: &Tuning, now: Moment) {
         let queue = self.period.least_queue.map_or(queue, |it| it.min(queue));
-        let is_strained = self.period.is_strained || load.is_strained;
+        let cheap_per_s = f64::from(tuning.cheap_writes_per_s) * f64::from(load.gateways);
+        let is_strained = self.period.is_strained
+            || load.is_losing
+            || load.is_late && self.writes_per_s >= cheap_per_s;
         let (length, period) = (
             now.since(self.period.began_at),
             tuning.ping_interval * PINGS_PER_PERIOD,
@@ -136,50 +161,49 @@ impl Congestion {
         let is_queueing = queue > tuning.lag_for(Response::SpaceWrites);
         let lag = (is_queueing || is_strained).then_some(queue * u32::from(is_queueing));
         let last_lag = std::mem::replace(&mut self.last_lag, lag);
-        self.spacing = match lag {
-            Some(queue) => self.grow(queue, last_lag, tuning, now),
-            None => self.settle(period, now),
+        self.queued_periods = (self.queued_periods.saturating_add(1)) * u32::from(is_queueing);
+        if self.queued_periods >= LASTING_QUEUE_PERIODS {
+            self.overflowed_at = Some(now);
+        }
+        let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
+        let step = self.spacing / periods as u32;
+        let wanted = match lag {
+            Some(queue) => self.grow(queue, last_lag, now),
+            None => self.settle(step, now),
         };
+        // A strain cannot keep up what a queue has called for.
+        let is_networks = is_queueing || lag.is_none();
+        let longest = match self.overflowed_at {
+            Some(at) if is_networks && now < at + LIMIT_MEMORY.1 => MAX_WRITE_SPACING,
+            _ => (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing - step),
+        };
+        self.spacing = wanted.min(longest);
         self.limit = self.limit.filter(|_| load.writes.is_some());
     }
 
     /// `queue` is zero if there is only a strain.
-    fn grow(
-        &mut self,
-        queue: Duration,
-        last_lag: Option<Duration>,
-        tuning: &Tuning,
-        now: Moment,
-    ) -> Duration {
+    fn grow(&mut self, queue: Duration, last_lag: Option<Duration>, now: Moment) -> Duration {
         match &mut self.limit {
             Some(limit) if last_lag.is_some() => limit.lagged_at = now,
             limit => *limit = Some(Limit::after(*limit, self.peak_writes_per_s, now)),
         }
-        self.longest = match queue.is_zero() {
-            true => {
-                reached("node: a strained node spaces writes out");
-                (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing)
-            }
-            false => {
-                reached("node: a full network spaces writes out");
-                MAX_WRITE_SPACING
-            }
-        };
+        match queue.is_zero() {
+            true => reached("node: a strained node spaces writes out"),
+            false => reached("node: a full network spaces writes out"),
+        }
         // A queue that is draining has been given enough.
         if last_lag.is_some_and(|last| queue < last - last / 8) {
             return self.spacing;
         }
         let spacing = (self.spacing * 3 / 2).max(queue * SPACING_PER_QUEUE);
-        spacing.clamp(LEAST_WRITE_SPACING, self.longest)
+        spacing.max(LEAST_WRITE_SPACING)
     }
 
-    fn settle(&self, period: Duration, now: Moment) -> Duration {
-        let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
-        let step = self.spacing / periods as u32;
+    fn settle(&self, step: Duration, now: Moment) -> Duration {
         let allowed_per_s = self.limit.and_then(|it| it.allowed_per_s(now));
         if allowed_per_s.is_some_and(|it| self.writes_per_s > it) {
             reached("node: a node keeps below the writes that filled it");
-            return (self.spacing + step).clamp(LEAST_WRITE_SPACING / 2, self.longest);
+            return (self.spacing + step).max(LEAST_WRITE_SPACING / 2);
         }
         let less = self.spacing - step;
         less * u32::from(less >= LEAST_WRITE_SPACING / 2)
@@ -207,7 +231,7 @@ mod tests {
     }
 
     /// 500 players each hear 30 changes and make 2 calls a second, over a link of so many packets a second.
-    fn play(packets_per_s: impl Fn(u32) -> f64, is_strained: impl Fn(u32) -> bool) -> Outcome {
+    fn play(packets_per_s: impl Fn(u32) -> f64, is_losing: impl Fn(u32) -> bool) -> Outcome {
         let (mut congestion, tuning) = (Congestion::default(), Tuning::default());
         let (step, mut queue_s) = (tuning.ping_interval, 0.0);
         let (mut used, mut queues, mut writes) = (0.0, Vec::new(), 0.0);
@@ -218,8 +242,9 @@ mod tests {
             queue_s = (queue_s + (share - 1.0) * step.as_secs_f64()).clamp(0.0, 0.3);
             writes += writes_per_s * step.as_secs_f64();
             let load = Load {
-                is_strained: is_strained(turn),
+                is_losing: is_losing(turn),
                 writes: Some(writes as u64),
+                ..Load::default()
             };
             let queue = Duration::from_secs_f64(queue_s);
             congestion.review(queue, load, &tuning, Moment(0) + step * turn);
@@ -273,8 +298,8 @@ mod tests {
     fn a_long_queue_holds_writes_back_at_once_and_for_no_longer_than_it_lasts() {
         let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
         let load = Load {
-            is_strained: false,
             writes: Some(0),
+            ..Load::default()
         };
         let mut review =
             |queue, at| congestion.review(ms(queue), load, &Tuning::default(), Moment(0) + ms(at));
@@ -293,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn a_strain_slows_watchers_but_never_enough_to_shut_newcomers_out() {
+    fn losses_slow_watchers_but_never_enough_to_shut_newcomers_out() {
         let refusing = Tuning::default().lag_for(Response::RefuseNewcomersForSpacing);
         assert_eq!(play(|_| 20_000.0, |_| true).last_spacing, refusing);
     }
@@ -308,8 +333,8 @@ mod tests {
             let spacing_ms = congestion.applied().as_millis().max(33) as u64;
             writes += u64::from(stalled_for.is_none()) * (120 + 20_000 / spacing_ms / 2);
             let load = Load {
-                is_strained: false,
                 writes: Some(writes),
+                ..Load::default()
             };
             let queue = tuning.ping_interval * stalled_for.unwrap_or(0) / 2;
             congestion.review(
@@ -319,6 +344,69 @@ mod tests {
                 Moment(0) + tuning.ping_interval * turn,
             );
             assert!(congestion.spacing() <= tuning.lag_for(Response::RefuseNewcomersForSpacing));
+        }
+    }
+
+    /// 3,000 players on four gateways, in the state that `upset` gives for each round of pings: the queue, and whether
+    /// it is the node that was held up. Returns the longest and the last spacing of the last 40 s of a minute.
+    fn play_late(start: Duration, upset: impl Fn(u32) -> (u32, bool)) -> (Duration, Duration) {
+        let (tuning, mut writes, mut longest) = (Tuning::default(), 0.0, Duration::ZERO);
+        let mut congestion = Congestion {
+            spacing: start,
+            ..Congestion::default()
+        };
+        for turn in 0..3000 {
+            let spacing_s = congestion.applied().as_secs_f64().max(1.0 / 30.0);
+            writes += 3000.0 * (2.0 + 1.0 / spacing_s) / 50.0;
+            let (queue_ms, was_held_up) = upset(turn);
+            let load = Load {
+                is_late: true,
+                is_losing: was_held_up && turn % 50 < 20,
+                was_held_up,
+                gateways: 4,
+                writes: Some(writes as u64),
+            };
+            let queue = Duration::from_millis(queue_ms.into());
+            congestion.review(
+                queue,
+                load,
+                &tuning,
+                Moment(0) + tuning.ping_interval * turn,
+            );
+            longest = longest.max(congestion.spacing() * u32::from(turn >= 1000));
+        }
+        (longest, congestion.spacing())
+    }
+
+    #[test]
+    fn neither_its_own_pauses_nor_its_peers_make_a_node_shut_newcomers_out() {
+        let refusing = Tuning::default().lag_for(Response::RefuseNewcomersForSpacing);
+        let own = play_late(Duration::ZERO, |_| (150, true));
+        let peers = play_late(Duration::ZERO, |turn| {
+            (150 * u32::from(turn % 50 < 14), false)
+        });
+        let after_a_queue = play_late(MAX_WRITE_SPACING, |_| (0, false));
+
+        for (longest, last) in [own, peers, after_a_queue] {
+            assert!(
+                longest <= refusing && !last.is_zero(),
+                "{longest:?} {last:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn lateness_does_not_slow_writes_that_are_few_already() {
+        let (mut congestion, tuning) = (Congestion::default(), Tuning::default());
+        for turn in 0..500 {
+            let load = Load {
+                is_late: true,
+                gateways: 4,
+                writes: Some(u64::from(turn) * 400),
+                ..Load::default()
+            };
+            let now = Moment(0) + tuning.ping_interval * turn;
+            assert_eq!(congestion.review(Duration::ZERO, load, &tuning, now), None);
         }
     }
 

@@ -432,14 +432,20 @@ impl Replicator {
         if self.host.peers.deadline().is_some_and(|due| now < due) {
             return;
         }
-        let is_late = self.host.stutter.is_late();
+        let (is_late, was_held_up) = (
+            self.host.stutter.is_late(),
+            self.host.stutter.was_held_up(now),
+        );
         let Host { peers, process, .. } = &mut self.host;
         let (node, tuning) = (&process.waiting_writes, &process.config.tuning);
         let is_crowded = process.entrance.is_crowded(tuning);
         // A node with one busy world paces that world's watchers by its own lag.
         let is_late = (node.take_late_worlds() || is_late) && node.is_batching();
         let load = Load {
-            is_strained: (is_late || node.is_losing_packets()) && is_crowded,
+            is_late: is_late && is_crowded,
+            is_losing: node.is_losing_packets() && is_crowded,
+            was_held_up,
+            gateways: process.config.gateways,
             writes: is_crowded.then(|| node.writes()),
         };
         if let Some(spacing) = peers.review_congestion(load, now) {

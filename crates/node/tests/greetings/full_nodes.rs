@@ -178,7 +178,7 @@ fn a_full_node_tells_newcomers_when_to_come_back_and_admits_the_rest() {
 }
 
 #[test]
-fn a_full_node_lets_a_matchs_players_in_and_an_overrun_one_keeps_the_match_for_them() {
+fn a_full_node_lets_a_matchs_players_in() {
     let mut desk = Desk::new();
     let make = reprise_directory::create_match(WorldId(1), "x", Identity::OWNER, 2, &[]);
     let listed = ToGateway::Listed(directory_after(vec![make_template(), make]));
@@ -197,15 +197,10 @@ fn a_full_node_lets_a_matchs_players_in_and_an_overrun_one_keeps_the_match_for_t
         })
     };
 
-    (process.entrance).on_full(&process.config.tuning, Moment(0));
-    assert!(matches!(
-        order_after_hello(),
-        Some(ToReplicator::Propose(_))
-    ));
     (process.entrance).on_overrun(&process.config.tuning, Moment(0));
     assert!(matches!(
         order_after_hello(),
-        Some(ToReplicator::Awaited(_))
+        Some(ToReplicator::Propose(_))
     ));
 }
 

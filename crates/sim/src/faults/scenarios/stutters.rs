@@ -26,6 +26,7 @@ impl Simulation {
     pub(super) fn most_nodes_stutter(&mut self) -> Checked {
         let tuning = &mut self.settings.tuning;
         (tuning.batching_worlds, tuning.least_full_players) = (0, 0);
+        tuning.cheap_writes_per_s = 0;
         self.gather()?;
         let world = self.play()?;
         self.run_for(ms(2000))?;
