@@ -12,8 +12,15 @@ impl Simulation {
     pub(super) fn primary_and_a_replica_stutter(&mut self) -> Checked {
         let world = self.play()?;
         self.run_for(ms(2000))?;
-        let [primary, replica, _] = self.cast(world);
+        let [primary, replica, steady] = self.cast(world);
         self.stutter_for(&[primary, replica], 10)?;
+        // The game's owner may have asked for a failover first.
+        require!(
+            Promise::Progress,
+            probe::has_reached("node: a primary that stutters gives way")
+                || self.cast(world)[0] == steady,
+            "a primary that stutters keeps the lead"
+        );
         require!(
             Promise::Progress,
             !probe::has_reached("node: a player is told that their copy is cut off"),
