@@ -13,7 +13,10 @@ use reprise_types::Moment;
 use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
-use crate::limits::{LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW};
+use crate::limits::{
+    LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW, SHARD_SETTLING,
+    TURNS_PER_CRAMPED_PASS,
+};
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Stage};
 use crate::runtime::pool::Pool;
@@ -35,6 +38,10 @@ pub(super) struct Shard {
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
     has_core: bool,
+    /// Whether its worlds' turns would find a core if they left it.
+    may_shed: bool,
+    /// It joins no other shard before this, unless the node stops batching.
+    settles_at: Moment,
     /// How long one turn may last in the present pass.
     pub(super) overrun: Duration,
     reviewed_at: Moment,
@@ -116,7 +123,7 @@ impl Shard {
         members.sort_by_key(|it| it.number);
         let listing = Listing {
             load: members.iter().map(|it| it.load).sum(),
-            awake: members.iter().map(|it| it.awake).sum(),
+            awake: members.iter().map(|it| it.awake).collect(),
             arrivals: Vec::new(),
             inbox: members[0].handle.inbox.clone(),
         };
@@ -127,10 +134,18 @@ impl Shard {
             turns: VecDeque::new(),
             rest_until: Moment(0),
             has_core: false,
+            may_shed: true,
+            settles_at: clock::steady() + SHARD_SETTLING,
             overrun: SHARD_OVERRUN,
             reviewed_at: clock::steady(),
             had_run: Duration::ZERO,
         })
+    }
+
+    /// Whether a turn overruns only by the time for which it has run. On a node with so many worlds, threads often wait
+    /// for a core, and another thread would only wait too.
+    pub(super) fn excuses_waiting(&self) -> bool {
+        self.shards.node.is_batching()
     }
 
     pub(super) fn threads(&self) -> Pool {
@@ -203,7 +218,10 @@ impl Shard {
             let turns = member.handle.inbox.take_turns();
             self.turns.extend(turns.into_iter().map(|it| (place, it)));
         }
-        let turns_end_at = pass.turns_end_at(now);
+        let turns_end_at = match self.may_shed {
+            true => pass.turns_end_at(now),
+            false => now + TURNS_PER_CRAMPED_PASS,
+        };
         while let Some((place, turn)) = self.turns.pop_front() {
             if now >= turns_end_at {
                 turn.send_to_pool();
@@ -292,8 +310,8 @@ impl Shard {
         self.measure(now);
 
         let mut listed = shards.listed.lock();
-        let may_shed = shards.has_core_to_spare(listed.len());
-        (self.members.iter()).for_each(|it| it.review_room(bounds, may_shed));
+        self.may_shed = shards.has_core_to_spare(listed.len());
+        (self.members.iter()).for_each(|it| it.review_room(bounds, self.may_shed));
         let mut own = listed.remove(&first).expect("every shard is listed");
         // A summons that has come since the look above is answered too. If it stayed with a part that joined
         // another shard, no one would take it, and that shard could never sleep.
@@ -301,13 +319,14 @@ impl Shard {
         self.members.append(&mut own.arrivals);
         self.members.sort_by_key(|it| it.number);
         own.load = self.members.iter().map(|it| it.load).sum();
-        own.awake = self.members.iter().map(|it| it.awake).sum();
-        let fullest = (listed.values().map(|it| it.awake)).fold(own.awake, f64::max);
-        shards.node.set_pressure(Pressure::of_shard(fullest));
+        own.awake = self.members.iter().map(|it| it.awake).collect();
+        let awake = listed.values().chain([&own]).flat_map(|it| &it.awake);
+        (shards.node).set_pressure(Pressure::of_parts(awake.copied(), shards.core_count));
 
         // Parts only ever join an earlier shard, so its first part stays its first.
         let mut earlier = listed.range_mut(..first).map(|(_, it)| it);
-        if let Some(other) = earlier.find(|it| it.load + own.load <= bounds.fill_to) {
+        let is_settled = now >= self.settles_at || !shards.node.is_batching();
+        if let Some(other) = earlier.find(|it| is_settled && it.load + own.load <= bounds.fill_to) {
             other.load += own.load;
             other.arrivals.append(&mut self.members);
             other.inbox.summon();
