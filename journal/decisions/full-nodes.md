@@ -64,3 +64,5 @@ On a starved machine the nodes were already spacing their writes when "calm", so
 Changes now say how long they ran, and only the rest counts against newcomers. Asking that the world's queue never empty would not do, since small worlds on a full thread wait for each other, and not for themselves.
 
 **Left:** a path that lengthens by over 35 ms on all of a node's links at once passes for a queue, until it has been learnt at 1 ms a second. That was reasoned, and not timed.
+
+[A later page](strained-nodes.md) adds losses and late processors as signs, and has the node remember its limit.

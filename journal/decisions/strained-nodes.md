@@ -76,3 +76,46 @@ Gathering now takes a thirty-second of a world in a round, and not 64 players. I
 - No wait is longer than six seconds and the time for which the node has been full. One bad second during a rush used to send players away for 25 s.
 
 **A player who crosses between lasting worlds is still a newcomer.** The second node cannot see their first session, so they would need a signed pass, which every game would have to carry from one client to the next.
+
+A node whose network has kept newcomers out for ten seconds also says that it is slow, so that peers with room take its players. What that gains was not measured.
+
+## Clients behind a queue
+
+`squeeze` had a second stable state, well above the packets that play needs: few drops, no moves, and replies that took ever longer. Each slow call was followed by a ping, a pong and their acknowledgements, which kept the queue full. Behind a full queue TCP gave the nodes' own links too little to replicate with.
+A client whose round trip is over 40 ms above its link's shortest now waits six times the excess longer for an answer, up to a second, before it pings. One prompt answer ends that, and a player who only watches is not affected.
+
+## What it gains
+
+**Each row is one run** of `squeeze --seconds 10` or `12`, with 1,500 Rust players on 8 cores of a machine whose load was 20 to 120. The need that a run measures falls as the machine gets busier, so the caps are given too.
+
+| Build | The cap, in packets a second | Answered | Within 1 s | p99, ms |
+|---|---|---|---|---|
+| 34c6607e | 5,330 (60%) | 100% | 99.6% | 952 |
+| With the remembered limit | 5,290 (60%) | 100% | 100% | 872 |
+| The same | About 4,000 (45%) | Almost none | Under 3% | A miss |
+| And holding writes at once | 4,610 (60%) | 54% | 9% | A miss |
+| And the clients' longer wait | 4,680 (60%) | 100% | 99% | 1,002 |
+| The same | 4,060 (52%) | 33% | 5% | A miss |
+| Everything, in a build with assertions | 4,640 (60%) | 100% | 100% | 809 |
+| The same with 1,000 TypeScript players, and 3% stolen | 2,850 (60%) | 39% | 16% | A miss |
+
+So the cliff is at about nine packets a second for each player, whatever share that is. The earlier runs that collapsed "at 60%" had measured a low need, and were capped at seven or eight. At 80% every run answered every call within a second. C# was only tried with 120 players, at 90%.
+
+| | Before | After | Target |
+|---|---|---|---|
+| A model of a full link: the queue that is exceeded a twentieth of the time | 46 ms | 17 ms at that cap, and under 5 at three higher ones | |
+| `recovery_s`; `loss_recovery_s` | 11; 3 | 1; 1 | 5 |
+| `surge --players 1000 --seconds 30`: all in after the nodes are tripled | Not in 4 minutes, with 800 | 65 s, with [the new placement](cells.md) too | 2 minutes |
+| Its misses; players away for 5 s | 18,720; 133 | 4; 0 | 0; 0 |
+| Its reply p99 inside | | 165 to 305 ms while players arrive, and 1,316 over all | 100, **missed** |
+| `failover --players 500`: the worst gap; a watcher's | 300; 857 | 276; 852 in 14 faults, and **847; 1,434 in one** | 300; 1,000 |
+
+The fleet's, the surge's and the failover's figures are from before the rules for stolen time. That one fault was a replica that could not send. Eight more such faults gave 305 and 846 ms, and its cause was not found. Since a player who has moved stays a minute, a later fault's victim has fewer players than it used to.
+1,500 fresh storms of the simulator, on the first version, missed no bound on liveness.
+
+## What stands in the way
+
+- **Below nine packets a second for each player, play collapses.** Two calls, their replies, two updates and the acknowledgements take nearly eight. Going lower means that replies wait for company, and clients must be told so, or they would ping.
+- **Those inside a surge wait too long.** At the largest spacing a call waits up to 50 ms for the writes between peers, beside 47 to 64 when calm. Six new nodes also brought 900 packets a second to each old one, which is a fifth of so small a cap, and a copy that is removed closes its players and does not invite them.
+- **A player who crosses needs a pass,** as above.
+- `far-players` is unchanged, at 4.4 round trips and a freeze of 118 ms. Ending the freeze takes [a handover at the attachment's position](moves-and-entering.md#what-was-set-aside).

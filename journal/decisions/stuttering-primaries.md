@@ -10,3 +10,5 @@ The load that starves a primary may follow it, so no one gives way for the sake 
 A node whose replicator gets the processor while its other threads starve is not caught.
 
 A node with a stalled disk now sends its players away over a second, as [failover](failover.md) proposed. Its effect on the worst gap has not been measured.
+
+In a large and busy cluster this rule [caused a storm of elections](strained-nodes.md). It now takes half of the peers to be steady.

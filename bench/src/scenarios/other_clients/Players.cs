@@ -48,7 +48,7 @@ internal sealed class Players : Client
             if (waiting != null) note(waiting, began);
             waiting = null;
         };
-        for (var view = client.Subscribe(queries); !view.IsCompleted; client.Pump()) yield return true;
+        for (var view = client.Subscribe(queries.Select(sql => (Query)sql).ToArray()); !view.IsCompleted; client.Pump()) yield return true;
 
         long paid = 0;
         var unsettled = 0;
