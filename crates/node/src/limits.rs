@@ -51,6 +51,8 @@ pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 pub(crate) const MAX_DELIVERY_BYTES: usize = 512;
 /// A copy that is behind by fewer entries than this has been held up, and not overloaded.
 pub(crate) const LEAST_SWAMPING_ENTRIES: u64 = 256;
+/// For how long background work and deep pipelines yield to a voter that is behind.
+pub(crate) const LONGEST_SLACK: Duration = Duration::from_secs(300);
 /// On a node that is batching, a new copy replays this many entries at a time...
 pub(crate) const CATCH_UP_SLICE_ENTRIES: u64 = 128;
 /// ...for up to one part in this many of the grace period. All such copies together have one part in so many of a core...

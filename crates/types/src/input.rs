@@ -20,7 +20,7 @@ use crate::{
 pub struct Batch {
     /// A world's time is the latest of these so far, so it never goes back.
     pub time: Timestamp,
-    /// With a transaction's position, decides its random numbers. No player ever sees it.
+    /// With a transaction's position, or a call's session and sequence, decides its random numbers. No player ever sees it.
     pub seed: [u8; 16],
     /// What the copies say to each other, which follows the inputs. The world never sees these.
     pub checks: Vec<Check>,

@@ -2,7 +2,7 @@
 //!
 //! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
 //! admit. So a copy that is behind says so. If it is the only one, only background work and deep
-//! pipelines slow down for it: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
+//! pipelines slow down for it, and only for a while: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
 //! a majority is behind, their clients would only swamp the last, so they stay. The world slows
 //! only if they are swamped: refusing calls is no cure for a slow compile, a pause or a replay.
 
@@ -15,7 +15,7 @@ use reprise_types::{LogIndex, Moment, NodeId};
 
 use super::delivery::Delivery;
 use crate::host::context::Context;
-use crate::limits::LEAST_SWAMPING_ENTRIES;
+use crate::limits::{LEAST_SWAMPING_ENTRIES, LONGEST_SLACK};
 use crate::peers::message::Message;
 
 #[derive(Default)]
@@ -28,6 +28,7 @@ pub(crate) struct ApplyLag {
 }
 
 struct Lag {
+    since: Moment,
     believed_until: Moment,
     is_swamped: bool,
 }
@@ -35,9 +36,11 @@ struct Lag {
 impl ApplyLag {
     pub(crate) fn on_lagging(&mut self, voter: NodeId, is_swamped: bool, context: &Context<'_>) {
         let believed_until = context.now() + context.tuning().peer_timeout;
+        let since = self.behind.get(&voter).map_or(context.now(), |it| it.since);
         self.behind.insert(
             voter,
             Lag {
+                since,
                 believed_until,
                 is_swamped,
             },
@@ -62,9 +65,10 @@ impl ApplyLag {
         }
     }
 
-    /// Whether some voter has a backlog to work off, and so needs the world to leave it time for that.
-    pub(crate) fn has_laggard(&self) -> bool {
-        !self.behind.is_empty()
+    /// Whether some voter has a backlog to work off, and so needs the world to leave it time for that. One that is
+    /// stuck, or that this has not helped, does not count for ever.
+    pub(crate) fn has_laggard(&self, now: Moment) -> bool {
+        (self.behind.values()).any(|lag| now < lag.since + LONGEST_SLACK)
     }
 
     /// Whether the world takes in more than most of its voters can run.
@@ -116,4 +120,23 @@ pub(crate) fn is_behind(
 ) -> bool {
     let limit = context.tuning().lag_for(response);
     (delivery.behind_since()).is_some_and(|since| context.has_come(since + limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::with_context;
+
+    #[test]
+    fn a_voter_that_stays_behind_is_not_waited_for_however_often_it_says_so() {
+        with_context(|context| {
+            let (mut lag, voter, now) = (ApplyLag::default(), NodeId(2), context.now());
+            lag.on_lagging(voter, false, context);
+            assert!(lag.has_laggard(now) && !lag.has_laggard(now + LONGEST_SLACK));
+
+            lag.behind.get_mut(&voter).unwrap().since = Moment(i64::MIN);
+            lag.on_lagging(voter, false, context);
+            assert!(!lag.has_laggard(now));
+        });
+    }
 }

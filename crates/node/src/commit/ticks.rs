@@ -24,8 +24,6 @@ use crate::limits::{
 pub(crate) struct Ticks {
     ordinary: Kind,
     background: Kind,
-    /// Whether some voter is catching up. It gains only by the time that the world leaves unused.
-    has_laggard: bool,
 }
 
 struct Kind {
@@ -47,7 +45,6 @@ impl Ticks {
         Self {
             ordinary: kind(LEAST_TIMER_SHARE, LEAST_TIMER_HEADROOM),
             background: kind(LEAST_BACKGROUND_SHARE, LEAST_BACKGROUND_HEADROOM),
-            has_laggard: false,
         }
     }
 
@@ -65,10 +62,7 @@ impl Ticks {
             true => self.ordinary.headroom.share(context.now()),
             false => 1.0,
         };
-        self.background.share.ceiling = match self.has_laggard {
-            true => LEAST_BACKGROUND_HEADROOM,
-            false => self.background.headroom.share(context.now()),
-        };
+        self.background.share.ceiling = self.background.headroom.share(context.now());
         let rides = !self.ordinary.share.has_backlog()
             && intake.company.is_sought(group, progress, context);
         let slack = match rides && !intake.has_due_inputs(context) {
@@ -87,10 +81,11 @@ impl Ticks {
         }
     }
 
+    /// A laggard gains only by the time that the world leaves unused. But ordinary timers are part of the game, which
+    /// one slow voter must not slow.
     pub(crate) fn set_behind(&mut self, is_behind: bool, has_laggard: bool, now: Moment) {
-        self.has_laggard = has_laggard;
-        (self.ordinary.share).hold_to_least(is_behind || has_laggard, now);
-        self.background.share.hold_to_least(is_behind, now);
+        self.ordinary.share.hold_to_least(is_behind, now);
+        (self.background.share).hold_to_least(is_behind || has_laggard, now);
     }
 
     /// Changes have lately waited at least this long between their commit and a gateway.
@@ -164,5 +159,33 @@ impl Kind {
             total += taken;
         }
         total
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How much of ten seconds endless ticks get, in tenths.
+    fn tenths_got(mut share: TimerShare) -> u32 {
+        let (takes, mut ran) = (Duration::from_millis(1), Duration::ZERO);
+        for step in 0..10_000 {
+            if share.wait(Moment(0) + takes * step) == Some(Duration::ZERO) {
+                share.admit();
+                share.settle(takes, true);
+                ran += takes;
+            }
+        }
+        ran.as_secs_f64().round() as u32
+    }
+
+    #[test]
+    fn for_one_slow_voter_only_background_timers_yield_and_they_keep_their_tenth() {
+        let got = [false, true].map(|has_laggard| {
+            let mut ticks = Ticks::new(Moment(0));
+            ticks.set_behind(false, has_laggard, Moment(0));
+            [ticks.ordinary.share, ticks.background.share].map(tenths_got)
+        });
+        assert_eq!(got, [[8, 8], [8, 1]]);
     }
 }

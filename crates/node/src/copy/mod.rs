@@ -578,7 +578,7 @@ impl WorldCopy {
 
         let is_behind =
             is_thread_behind(&self.delivery, context.now()) || self.apply_lag.is_outrun(context);
-        let has_laggard = self.apply_lag.has_laggard();
+        let has_laggard = self.apply_lag.has_laggard(context.now());
         (self.system_inputs).set_behind(is_behind, has_laggard, context.now());
         self.intake.set_has_laggard(has_laggard);
         (self.state_manager.retraction).review(group.last_index(), &self.delivery, context);

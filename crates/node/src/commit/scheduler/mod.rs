@@ -40,8 +40,8 @@ use self::queue::{Lane, Place, Queue};
 use self::reducers::Reducers;
 pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    CONGESTED_WAIT, CONGESTION_MEMORY, HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES, LEAST_RETRY_AFTER,
-    MAX_SCHEDULED_BYTES, MAX_SHARED_PAUSE_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
+    CHEAP_CALL, CONGESTED_WAIT, CONGESTION_MEMORY, HALF_LIFE_QUEUE_WAITS, IDLE_HALF_LIVES,
+    LEAST_RETRY_AFTER, MAX_SCHEDULED_BYTES, MAX_SHARED_PAUSE_QUEUE_WAITS, SWEEPS_PER_QUEUE_WAIT,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -221,8 +221,9 @@ impl<T: PartialEq> Scheduler<T> {
             .accounts
             .get_mut(&id)
             .expect("an account is kept while it is in use");
-        // An address's account is heavy because many newcomers share it, and they are players like any other.
-        let is_pipeline = estimate.is_heavy && payer.address.is_none();
+        // Many players wait on the account of an address or of a game's server. Costly calls are heavy with no pipeline.
+        let is_shared = payer.address.is_some() || payer.caller.is_owner();
+        let is_pipeline = estimate.is_heavy && !is_shared && estimate.time <= CHEAP_CALL;
         let is_congested = now < self.pacer.congested_until || (self.has_laggard && is_pipeline);
         account.on_settled(&payer, time, &estimate, is_congested);
         let has_next = account.place().is_none() && account.first().is_some();

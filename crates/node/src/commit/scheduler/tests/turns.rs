@@ -142,6 +142,31 @@ fn deep_pipelines_leave_time_for_a_voter_to_catch_up_and_then_take_it_back() {
 }
 
 #[test]
+fn a_voter_that_is_behind_slows_neither_costly_calls_nor_an_account_that_players_share() {
+    let caller = Identity::administrator(2);
+    let address = Some(IpAddr::from([127, 0, 0, 1]));
+    let (player, cheap) = (payer(2, 1), CHEAP * 4);
+    for (payer, takes) in [
+        (Payer { caller, ..player }, cheap),
+        (Payer { address, ..player }, cheap),
+        (player, 2 * CHEAP_CALL),
+    ] {
+        let [usual, beside_laggard] = [false, true].map(|has_laggard| {
+            let mut model = Model::new();
+            model.scheduler.has_laggard = has_laggard;
+            let steps_apart = if takes == cheap { 1 } else { 5 };
+            model.play(2, |model, step| {
+                if step % steps_apart == 0 {
+                    model.send(payer, Call::hostile(takes));
+                }
+            });
+            (model.hostile.p99(), model.hostile.refused)
+        });
+        assert_eq!(usual, beside_laggard, "{payer:?}");
+    }
+}
+
+#[test]
 fn whoever_has_used_least_goes_first() {
     let mut model = Model::new();
     let heavy = Duration::from_micros(300);
