@@ -157,8 +157,7 @@ impl Watches {
     }
 
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
-        let is_batching = self.place.process.waiting_writes.is_batching();
-        self.recorder.record(changes, is_batching, effects);
+        self.recorder.record(changes, effects);
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
@@ -175,7 +174,7 @@ impl Watches {
                 }
                 false => LEAST_HISTORY_BYTES.max(world_bytes),
             });
-            let bytes = self.recorder.age(bytes / sharers, through, is_batching);
+            let bytes = self.recorder.age(bytes / sharers, through);
             self.ageing.push_back((position, now));
             let beside = (bytes * BUFFER_BYTES_PER_HISTORY_BYTE).min(MAX_BUFFER_BYTES);
             self.cost.set((bytes + beside) as u64);

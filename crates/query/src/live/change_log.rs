@@ -92,11 +92,6 @@ impl ChangeLog {
         self.len == 0 && self.entries.iter().all(|entry| entry.from == entry.to)
     }
 
-    /// Where its last entry left the world.
-    pub fn end(&self) -> Option<Position> {
-        self.entries.last().map(|entry| entry.to)
-    }
-
     /// How many changes and events there are.
     pub fn len(&self) -> usize {
         self.len
