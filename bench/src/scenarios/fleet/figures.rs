@@ -16,6 +16,8 @@ use crate::swarm::WireUsage;
 
 /// How many of the busiest worlds get a row, and how many of the slowest.
 const WORLDS_SHOWN: usize = 5;
+/// A failover is over by then, and no repair has begun.
+const FAILOVER: Duration = Duration::from_secs(5);
 const EMPTY_NODE_BYTES: f64 = 60e6;
 
 pub(super) struct Record<'a> {
@@ -130,12 +132,12 @@ impl Record<'_> {
 
     fn report_loss(&self, report: &mut Report) {
         let loss = self.loss.as_ref();
-        let waiting = loss.map(|loss| {
-            let outages = self
-                .histories()
-                .map(|it| it.outage(&loss.window, loss.window.start));
+        let replies = |window: &Window| {
+            let outages = self.histories().map(|it| it.outage(window, window.start));
             Replies::sum(&Vec::from_iter(outages.map(|it| it.replies)))
-        });
+        };
+        let waiting = loss.map(|it| replies(&it.window));
+        let failover = loss.map(|it| replies(&(it.window.start..it.window.start + FAILOVER)));
         let players_ms = waiting.as_ref().map(|it| it.waits.percentile_ms(100.0));
         let idle_ms = loss.and_then(|it| it.idle_gap).map(millis);
 
@@ -148,6 +150,8 @@ impl Record<'_> {
             players_ms,
             "that any player waited, until the repair ended",
         );
+        let failover_ms = failover.map(|it| it.waits.percentile_ms(100.0));
+        report.add("failover_gap_ms", failover_ms, "the same in the first 5 s");
         report.add(
             "idle_gap_ms",
             idle_ms,
