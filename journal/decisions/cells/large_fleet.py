@@ -15,7 +15,7 @@ from typing import Any, Callable
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).parent.parent / "quick-repair"))
-from rig import Fleet, Play, now, run, spread  # noqa: E402
+from rig import Fleet, Play, now, run, sh, spread  # noqa: E402
 
 NODES, WORLDS, STORIES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]
 PLAYED = 200
@@ -24,6 +24,15 @@ World = dict[str, Any]
 
 def is_played(world: World) -> bool:
     return world["name"].startswith("p")
+
+
+async def unplug(fleet: Fleet) -> None:
+    """A machine that is cut off here is also switched off, so it is enough to take its link down. That needs no `nft`."""
+    lines = [f"link set v{name[1:]} {'down' if it['cut'] else 'up'}\n" for name, it in fleet.nodes.items()]
+    await asyncio.to_thread(sh, "ip -batch -", input="".join(lines))
+
+
+Fleet.rewire = unplug
 
 
 class Night:
