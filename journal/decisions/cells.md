@@ -47,6 +47,12 @@ These are counts from `crates/world/tests/scenarios/placement/cells.rs`, which r
 
 The price is evenness. After a loss, the fullest node of that zone has a sixth more than the emptiest, where it had a twentieth. **Gathering stops short:** strays that are needed for evenness stay, and each keeps a partnership.
 
+**On real nodes the first version lost its cells in a repair.** [36 nodes with 20,000 worlds](../runs/twenty-thousand-worlds.md) had 5.8 partners, 13.8 after a zone's loss, and 22.1 during its return.
+The lightest node is mostly the slowest, and so has no room in its budget. Whenever that one was worth a detour, the repair took *any* node that had room. It now waits for the lightest, or stays in its cell.
+A test in which nodes fetch at four different speeds shows it, with 13.6 partners before and 7.8 after. **The fix was not run on real nodes,** and the table above is from before it.
+A slow node now also gets less, so in that test a zone's loss leaves 644 to 1,071 copies on a node, against 630 to 910, until the load is evened out.
+Also refusing new partners to a node that has nine held the most to 11, against 15, but left 100 nodes less even than their test allows.
+
 ## Other options
 
 | Option | Verdict |
@@ -61,4 +67,5 @@ The price is evenness. After a loss, the fullest node of that zone has a sixth m
 ## Wrong guesses
 
 - We took every node to share worlds with all the others from the start. A new cluster had eleven partners. The rest were links for other things, and what repairs left behind.
+- We trusted a test whose moves take no time.
 - We expected fewer partners to be better without end.

@@ -32,14 +32,14 @@ An end pings slowly only once both have said so. Each end is lenient because of 
 
 ## Figures
 
-36 real nodes with 432 idle worlds, on 8 cores, one run each. Cells came in the same build, but a link of theirs is slow here too.
+36 real nodes with 432 idle worlds, on 8 cores, old and new in turn. The first run of each was alone, and the other three shared a busy machine. Cells came in the same build.
 
 | | Before | After |
 |---|---|---|
-| Idle: packets a second, in all | 33,469 | 4,233 |
-| Idle: cores | 1.94 | 0.85 |
-| With 30 matches a second: packets | 49,500 | 24,600 |
-| Cores | 5.7 | 4.6 |
+| Idle: packets a second, in all | 33,469; 33,416; 33,626; 33,195 | 4,233; 3,975; 4,281; 4,233 |
+| Idle: cores | 1.94; 1.94; 2.90; 2.99 | 0.85; 1.18; 1.15; 1.30 |
+| With 30 matches a second: packets | 49,500; 47,300; 46,000; 41,100 | 24,600; 23,300; 23,800; 23,500 |
+| Cores | 5.7; 6.4; 6.8; 7.1 | 4.6; 5.7; 5.8; 6.0 |
 
 What is left of the idle cost is each node's own tick, which still comes 50 times a second, since it measures stutters and the calendar.
 

@@ -111,3 +111,16 @@ We went through every reader of a node's directory, to find those that had count
 
 Issued tokens, unknown names, messages to names that do not exist and the lists of worlds each read through the primary, which releases the batch. Closures reach the world's own nodes at once. We found no fault in merging or in the relay.
 Six real nodes, half of them of the last release, made 120 worlds with no retry, whether the directory's voters were old or new.
+
+## With slow pings, and cheaper views
+
+On 36 nodes at 30 a second, a profile with call stacks put a fifth of all the time into handing out the directory's views.
+
+| Share of the fleet's time | Before | After |
+|---|---|---|
+| Each gateway compared every two views, twice. The executor now does so once for all | 10.5% in gateways | 2.9% |
+| A directory too large to be audited whole had 128 KiB audited for each view, and now has 8. The rows that have changed are still all checked, and a flipped bit elsewhere is found later | 12.7% in listing | 3.9% |
+
+With [slow pings](slow-pings.md) too, the whole fleet took 188, 193 and 202 ms for each match, against 212, 228 and 235, in turn on 8 shared cores. **Beyond its idle cost, which has halved, that is 149 to 158 ms against 132 to 147, so the target of 60 is still missed.**
+A match now also pays for making its voters' links prompt. Beside 20,000 worlds and 200 players, whose links were prompt already, one run gave 87 ms, and entering had a p99 of 134 ms.
+What is left is flat: a quarter is the kernel's waking of threads, and the directory's rules are 5%. Every node still runs those for every match, and a creation still reads every node's row.

@@ -7,6 +7,7 @@ use reprise_types::membership::{LEAST_SEATS, MAX_SEATS};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{NodeId, WorldId};
 
+use super::cells::Detour;
 use super::{Headway, Planner, without};
 use crate::Placement;
 use crate::limits::MOST_STUCK_COPIES;
@@ -183,8 +184,12 @@ impl Planner<'_> {
             );
             (safety, (cost, score), detour, node)
         }));
-        let &(safety, _, detour, _) = ranked.iter().min()?;
-        let as_good = ranked.iter().filter(|it| it.0 == safety && it.2 <= detour);
+        let &(safety, _, _, lightest) = ranked.iter().min()?;
+        // A detour is worth it only for the lightest node's sake, and not to get round one that is busy.
+        let is_near = |detour, node| detour == Detour::None || node == lightest;
+        let as_good = ranked
+            .iter()
+            .filter(|it| it.0 == safety && is_near(it.2, it.3));
         let best =
             as_good.min_by_key(|&&(_, cost, _, node)| (!self.budget.has_room(cargo, node), cost));
         best.map(|it| it.3)

@@ -145,6 +145,39 @@ fn the_loss_of_a_zone_and_its_return_leave_few_partners() {
 }
 
 #[test]
+fn nodes_that_fetch_slowly_make_no_one_take_strangers_for_partners() {
+    let mut fleet = Fleet::played(36, 6000);
+    fleet.survey.struggling = (1..=36).map(NodeId).collect();
+    let repair = |fleet: &mut Fleet| {
+        for round in 0.. {
+            fleet.plan();
+            let mut moves = fleet.placements();
+            moves.retain(|it| !it.is_settled());
+            if moves.is_empty() {
+                break;
+            }
+            moves.retain(|it| it.joiners().all(|node| round % (1 + node.0 % 4) == 0));
+            moves.iter().for_each(|it| fleet.carry_out(it));
+        }
+        println!(
+            "with slow nodes: partners {:?}, mean {:.1}; copies {:?}",
+            fleet.partners(),
+            fleet.mean_partners(),
+            fleet.copies()
+        );
+    };
+    fleet.survey.is_resting = true;
+
+    fleet.lose_with_leads(&Vec::from_iter((1..=12).map(|it| it * 3)));
+    repair(&mut fleet);
+    (fleet.survey.absent, fleet.survey.lost) = Default::default();
+    repair(&mut fleet);
+
+    fleet.assert_zones_are_distinct();
+    assert!(fleet.mean_partners() <= 11.0, "{}", fleet.mean_partners());
+}
+
+#[test]
 fn scattered_worlds_are_gathered_one_at_a_time_on_each_node_and_the_played_ones_first() {
     let mut fleet = Fleet::played(36, 3000);
     fleet.scatter(36);
