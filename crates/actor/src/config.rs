@@ -148,6 +148,8 @@ pub struct Tuning {
     pub executor_lag: Duration,
     /// A node with fewer players than this refuses no newcomer, however far behind it is.
     pub least_full_players: usize,
+    /// So many writes in a second cost a gateway little, so making fewer is no cure for a lack of processor time.
+    pub cheap_writes_per_s: u32,
     /// The calls that a gateway may always have in flight to a world, however long they wait.
     pub least_window: usize,
     /// A session that has lately had this many calls in flight waits where others would be refused.
@@ -189,6 +191,11 @@ pub struct Tuning {
     pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
+    /// While an executor is far behind, jobs run its coming calls to learn what to fetch, each for this many
+    /// entries. With 0 there are none, which suits a node that has no core to spare.
+    pub scouted_entries: usize,
+    /// They leave alone the calls that make fewer lookups, which their sessions' trails provide for.
+    pub least_scouted_lookups: usize,
     /// How often each node tells the fleet controller of its worlds, and the fleet controller makes a plan.
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
@@ -211,12 +218,17 @@ pub struct Tuning {
 }
 
 const SPARE_COPIES: usize = 6;
+/// For the heap, the threads' stacks and the program.
+const OTHER_MAPPINGS: u64 = 2500;
 
 impl Tuning {
     /// Each copy that is awake reserves 8 GiB of a process's addresses, of which there are 128 TiB at most. The rest is
     /// for the heap, for upgrades, and for the worlds that are placed before the directory hears that a node is full.
-    pub fn awake_copies_within(address_bytes: u64) -> usize {
-        (address_bytes / (9 << 30))
+    /// A copy also takes about four of the process's mappings, or six and a half if no other has its module.
+    pub fn awake_copies_within(address_bytes: Option<u64>, mappings: Option<u64>) -> usize {
+        let by_addresses = address_bytes.map_or(u64::MAX, |it| it / (9 << 30));
+        let by_mappings = mappings.map_or(u64::MAX, |it| it.saturating_sub(OTHER_MAPPINGS) / 7);
+        (by_addresses.min(by_mappings))
             .saturating_sub(SPARE_COPIES as u64)
             .clamp(2, 15_000) as usize
     }
@@ -266,7 +278,7 @@ impl Default for Tuning {
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
             least_loaded_bytes: 16 << 20,
-            awake_copies: Self::awake_copies_within(u64::MAX),
+            awake_copies: Self::awake_copies_within(None, None),
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,
@@ -276,6 +288,7 @@ impl Default for Tuning {
             queue_delay: Duration::from_millis(50),
             executor_lag: Duration::from_millis(160),
             least_full_players: 200,
+            cheap_writes_per_s: 6000,
             least_window: 16,
             deep_pipeline: 16,
             lost_entries: 1 << 16,
@@ -296,6 +309,8 @@ impl Default for Tuning {
             snapshots: SnapshotOptions::default(),
             snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
+            scouted_entries: 64,
+            least_scouted_lookups: 24,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
             drop_absent_after: Duration::from_secs(2),
@@ -361,4 +376,19 @@ pub struct Archiving {
     pub entries_per_turn: usize,
     /// The pieces of a snapshot that one job sends.
     pub pieces_per_job: usize,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Tuning;
+
+    #[test]
+    fn awake_copies_with_modules_of_their_own_fit_in_the_mappings_that_linux_allows_by_default() {
+        let tuning = Tuning {
+            awake_copies: Tuning::awake_copies_within(None, Some(65_530)),
+            ..Tuning::default()
+        };
+        assert!((9000..65_530 * 2 / 13).contains(&tuning.most_awake_copies()));
+        assert_eq!(Tuning::awake_copies_within(None, Some(1 << 20)), 15_000);
+    }
 }

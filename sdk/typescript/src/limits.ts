@@ -58,6 +58,10 @@ export const MAX_EARLY_BYTES = 15 << 10;
 export const [STRETCH_FACTOR, MAX_STRETCH] = [4, 16];
 /** ...though it makes none longer than this. */
 export const MAX_STRETCHED_WAIT_MS = 2000;
+/** A round trip that is this much longer than the link's shortest has been in a queue... */
+export const LEAST_QUEUE_MS = 40;
+/** ...and an answer is awaited for this many times the rest before a ping, up to `MAX_ROUND_TRIP_MS`. */
+export const QUEUES_PER_ANSWER = 6;
 /** No round trip counts for more than this, since one that was measured across a stall says little. */
 export const MAX_ROUND_TRIP_MS = 1000;
 /** They are halved again after this long without a silence that the usual waits would have taken for death. */
@@ -98,3 +102,16 @@ export const TOKEN_FRESH_MS = 3000;
 export const CLOCK_SLIP = 200;
 /** The values that an interpolator keeps. At 60 updates a second, they cover half a second. */
 export const INTERPOLATED_VALUES = 32;
+
+/** The unsettled calls that are predicted. Each is run again after every update. */
+export const MAX_PREDICTED_CALLS = 64;
+/** The function calls and turns of loops that a prediction may take, for each microsecond of its reducer's budget. */
+export const STEPS_PER_US = 1000;
+/** A larger budget counts as this, since a prediction holds up the game's frame. */
+export const MAX_PREDICTION_US = 10_000;
+/** What a read or a write counts as, and each row that a scan passes. */
+export const [IMPORT_STEPS, ROW_STEPS] = [500, 100];
+/** The steps in which the predicted reducers must be loaded. */
+export const PREPARING_STEPS = 2 ** 31 - 1;
+/** The reasons for not predicting that are counted apart. A panic's message may differ each time. */
+export const MAX_GIVE_UP_REASONS = 256;

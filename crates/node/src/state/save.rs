@@ -20,7 +20,8 @@ use crate::commit::delivery::Delivery;
 use crate::host::DiskNeed;
 use crate::host::context::Context;
 use crate::limits::{
-    MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS, WORLD_BYTES_PER_FREE_BYTE,
+    CHECK_JOB_BYTES, MAX_SNAPSHOT_LOG_BYTES, SMALL_LOG_DIVISOR, SMALL_LOG_REPLAYS,
+    WORLD_BYTES_PER_FREE_BYTE,
 };
 
 #[derive(Default)]
@@ -226,6 +227,10 @@ impl Saver {
             ),
             Step::Writing(ref written, since) => match written.take().transpose()? {
                 None => step,
+                Some(Written::More(writer)) if self.jobs(delivery, context) > 1 => {
+                    context.again();
+                    Step::Resting(writer)
+                }
                 Some(Written::More(writer)) => {
                     self.rest_until = Some(context.rest_after(since));
                     Step::Resting(writer)
@@ -237,7 +242,10 @@ impl Saver {
                 }
             },
             Step::Reading(snapshot, check, mut shards) => {
-                match shards.advance(1, context).transpose()? {
+                match shards
+                    .advance(self.jobs(delivery, context), context)
+                    .transpose()?
+                {
                     None => Step::Reading(snapshot, check, shards),
                     Some(reads) => {
                         let checked =
@@ -249,11 +257,7 @@ impl Saver {
             Step::Checking(ref snapshot, ref checked) => match checked.take().transpose()? {
                 None => step,
                 Some(()) => {
-                    let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
-                    self.wanted.take_if(is_met);
-                    self.wanted_unproven.take_if(is_met);
-                    (self.previous, self.saved_bytes) = (Some(snapshot.clone()), self.frozen_bytes);
-                    self.replay_time.on_saved(context.now());
+                    self.on_checked(snapshot, delivery, context);
                     snapshot_store.add(snapshot.clone(), self.is_confirmed);
                     context.again();
                     Step::Idle
@@ -267,6 +271,16 @@ impl Saver {
                 }
             },
         })
+    }
+
+    fn on_checked(&mut self, snapshot: &Snapshot, delivery: &Delivery, context: &Context<'_>) {
+        let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
+        self.wanted.take_if(is_met);
+        self.wanted_unproven.take_if(is_met);
+        (self.previous, self.saved_bytes) = (Some(snapshot.clone()), self.frozen_bytes);
+        let is_hurried = self.jobs(delivery, context) > 1;
+        let longest_rest = is_hurried.then_some(context.tuning().snapshot_replay);
+        self.replay_time.on_saved(context.now(), longest_rest);
     }
 
     fn begin(
@@ -296,11 +310,7 @@ impl Saver {
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        let reading = Reading {
-            index: progress.index,
-            measured: progress.effort.measured,
-            at: context.now(),
-        };
+        let reading = Reading::of(progress, context.now());
         let catch_up = self.replay_time.by_next_snapshot(reading);
         let is_owed = is_new
             && (is_wanted
@@ -322,6 +332,18 @@ impl Saver {
         };
         context.tell_executor(ToExecutor::Freeze(proof, promise));
         Step::Freezing(frozen)
+    }
+
+    /// How many jobs may read back the snapshot that is being taken. With several, it is in a hurry: the world is large,
+    /// and has kept its thread so busy since it was frozen that each second of its age costs more than one to replay.
+    fn jobs(&self, delivery: &Delivery, context: &Context<'_>) -> usize {
+        let reading = Reading::of(delivery.progress(), context.now());
+        let most = (context.tuning().load_jobs / 2).max(1);
+        // A copy that is catching up has more need of its cores for that.
+        match delivery.has_caught_up() && self.replay_time.is_busy(reading) {
+            true => (self.frozen_bytes.div_ceil(CHECK_JOB_BYTES) as usize).clamp(1, most),
+            false => 1,
+        }
     }
 
     /// Whether the log has grown too long to replay, or too large to keep.

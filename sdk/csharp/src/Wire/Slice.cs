@@ -6,6 +6,8 @@ namespace Reprise
 {
     internal struct Slice : IEquatable<Slice>
     {
+        private const int ShortBytes = 32;
+
         public readonly byte[] Array;
         public readonly int Start;
         public readonly int Length;
@@ -25,6 +27,23 @@ namespace Reprise
             var copy = new byte[Length];
             Buffer.BlockCopy(Array, Start, copy, 0, Length);
             return copy;
+        }
+
+        public Slice Copy() => new Slice(ToArray());
+
+        /// <summary>The same bytes, in the place of <paramref name="own"/> if that is as long. Nothing else may refer to it.</summary>
+        public Slice CopyOver(Slice own)
+        {
+            if (own.Length != Length || own.Array == null) return Copy();
+            CopyTo(own.Array, own.Start);
+            return own;
+        }
+
+        /// <summary>Most are one column. For those, Mono's own copying takes far longer to start than a loop does to end.</summary>
+        public void CopyTo(byte[] target, int start)
+        {
+            if (Length > ShortBytes) Buffer.BlockCopy(Array, Start, target, start, Length);
+            else for (var place = 0; place < Length; place++) target[start + place] = Array[Start + place];
         }
 
         public bool Equals(Slice other)
