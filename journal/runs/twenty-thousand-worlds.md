@@ -25,7 +25,7 @@ No acknowledged write of the 190,000 was missing, and every world that had one c
 | A zone with a voter of the directory loses power, beside 10 matches a second | No wait over 2 s | Calls 1.4 s. **Matches 2.3 s** | 9.2 |
 | Its repair | No played world is left | Those took 4 s after the grace. Calls waited 1.6 s at most. 8,438 sleepers were left after 80 s | 11.5 |
 | It returns after 80 s | | **Calls waited 24 s, and matches 57.** Played worlds were spread in 58 s, and 12,137 sleepers were not | 15.5 |
-| Another zone is lost a minute later | No played world stops | None did, and the longest call took 3 s. **28 requests were stuck** 6 s later, as many as the 28 of 100 sampled sleepers that had not answered | 13.2 |
+| Another zone is lost a minute later | No played world stops | None did, and the longest call took 3 s. **28 of 100 sleepers had stopped** | 13.2 |
 | All nodes restart, by zones | 5 minutes | 70 s, but **a call waited 14.6 s** | |
 | A new node | Its played worlds in 2 minutes | 11 of a share of 15, within 30 s, and no more by 60. It got no sleeper, since the restart had made every world young for two minutes | 7.6 |
 
