@@ -105,7 +105,7 @@ So the cliff is at about nine packets a second for each player, whatever share t
 |---|---|---|---|
 | A model of a full link: the queue that is exceeded a twentieth of the time | 46 ms | 17 ms at that cap, and under 5 at three higher ones | |
 | `recovery_s`; `loss_recovery_s` | 11; 3 | 1; 1 | 5 |
-| `surge --players 1000 --seconds 30`: all in after the nodes are tripled | Not in 4 minutes, with 800 | 65 s, with [the new placement](cells.md) too | 2 minutes |
+| `surge --players 1000 --seconds 30`: all in after the nodes are tripled | Not in 4 minutes, with 800 | 65 s, with the new placement too | 2 minutes |
 | Its misses; players away for 5 s | 18,720; 133 | 4; 0 | 0; 0 |
 | Its reply p99 inside | | 165 to 305 ms while players arrive, and 1,316 over all | 100, **missed** |
 | `failover --players 500`: the worst gap; a watcher's | 300; 857 | 276; 852 in 14 faults, and **847; 1,434 in one** | 300; 1,000 |
@@ -117,5 +117,6 @@ The fleet's, the surge's and the failover's figures are from before the rules fo
 
 - **Below nine packets a second for each player, play collapses.** Two calls, their replies, two updates and the acknowledgements take nearly eight. Going lower means that replies wait for company, and clients must be told so, or they would ping.
 - **Those inside a surge wait too long.** At the largest spacing a call waits up to 50 ms for the writes between peers, beside 47 to 64 when calm. Six new nodes also brought 900 packets a second to each old one, which is a fifth of so small a cap, and a copy that is removed closes its players and does not invite them.
+- **`surge --lose-zone` misses.** Its one run, of the last build with assertions, was stopped over two minutes after the nodes were added, before everyone was in. It left no figures, and the cause was not found.
 - **A player who crosses needs a pass,** as above.
 - `far-players` is unchanged, at 4.4 round trips and a freeze of 118 ms. Ending the freeze takes [a handover at the attachment's position](moves-and-entering.md#what-was-set-aside).
