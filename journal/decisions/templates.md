@@ -71,6 +71,29 @@ Microseconds an action in one process, at 5,000 watchers. Old and new ran side b
 
 The parts of the first step were built together, and were not timed one by one.
 
+## On real nodes
+
+**The targets are not shown, and on this machine they are missed.** No quiet machine was free. These are single runs of `./x bench queries`, without LTO, at a load of 110 to 150 on 32 cores.
+
+| Shape, µs an action | Probes | Templates, side by side with that | Templates at ten times the rows |
+|---|---|---|---|
+| A plain box, as a control | 21 | 14 | 12 |
+| A following box | 144 | 106 | 100 |
+| Avatars in it | 300 | 148 | 180 |
+| Three nested subqueries | 65 | 36 | 28 |
+| My rivals | 164 | 117 | 79 |
+| Ranks under a job | | | 134 |
+| My chats | | | 198 |
+
+So a real node gains 1.4 to 2 times on these four, which is less than one process did. At ten times the rows, 14 of the 17 costliest shapes took over 33 µs, where four may. The worst took 198 there, and 206 at the plain scale, where 200 was the aim.
+In one process with a warm cache, four were over 33. No answer was wrong in the runs that reached their report, and no call was refused.
+
+In that run 117 watchers of two shapes were closed, while four more benchmarks had starved its generator. Two other runs of each closed none. The benchmark does not keep the reason, so that is unexplained.
+The subquery that counts is no longer refused at either scale, and neither are the radius, `LEFT JOIN` and `NOT EXISTS`.
+
+**What stands in the way** is memory's latency, with no one place to blame. A following box's profile on a node is led by the twin R-trees, at an eighth, and is otherwise flat. A move still makes a few dozen small allocations, for a new selection and its anchors.
+A list that moves is closed and read again, which is half of what my rivals cost. The next things to try are writing a move's keys into the selection that it has, and taking all of a batch's moves through each step together, so that their misses overlap.
+
 ## Options
 
 | Option | Verdict |
