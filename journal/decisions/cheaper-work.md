@@ -75,11 +75,26 @@ a gateway beside the replicator was split off and merged again, and the threads 
 A slice of 600 players a core now answers in 16 ms, and 31 at the p99, where it took 20 and 39. That is one run of each, on different hosts, and the later had 0.9% stolen.
 It takes more processor time for that: 568 µs an action against 533.
 
+## The result
+
+**The targets of 1,300 and 1,900 players a core are missed.** On a quiet machine, one run of the shipped form held 800 a core at 487 µs an action, with a p99 of 44 ms for replies and 76 for watchers.
+That is no cheaper than before at that size, since a node with room now batches less. No search was run, and `fleet` was not run.
+With six cores a node the same size did not hold: 329 µs, 63 ms and 230, on 9.5 of 18 cores. Such a node has four gateways, which fill first. Both runs also had the replicator's workers, and new rules for spacing writes.
+
 ## What failed
 
 - **Keeping a full pass's turns for the next pass.** That kept them off the pools, but put them behind the writes. Writes get cheaper by waiting and turns do not. Overloaded side by side with 34c6607e, it had 549 misses against 103, and we take this for the cause.
 - **A trial of huge pages, lower priority for jobs and replays, shorter passes for the replicator and a shorter gap.** It had that rule, on a slow host, and 14 of its 17 slices of 1,100 to 1,300 players a core had not got their players in after 115 s.
   Its one pair that can be compared took 394 µs with huge pages and 459 without, for a tenth more memory. Both were overloaded. `cheaper-work-switches.patch` has the switches.
+  A later pair, of 400 players a core on nodes of one core, took 664 µs with them and 823 without, and 2.27 GB against 1.94. But the first answered more slowly, and so batched more, and another run had overlapped them. Huge pages are still the likeliest large gain.
+- **Handing out a thread's last freed blocks first,** in front of mimalloc. Two pairs of that size, side by side, took 916 µs with it against 913, and 808 against 846. That does not pay for unsafe code. It is `cheaper-work-freed-blocks.patch`.
+
+## What stands in the way
+
+1. **Writes,** at a quarter to a third of the time. By arithmetic, about a third of a small world's random changes pass for ticks, and so do not wait for company.
+2. **Cold memory everywhere else,** in items of under 1% each. Moving inputs after an executor's report is about 1.3%, and the log's map of entries 0.6.
+3. **Memory** is still about twice the rows. The allocator's free space is now the largest part of the rest.
+4. **Resumes** were not worked on.
 
 ## Wrong guesses
 
