@@ -24,10 +24,12 @@ These describe the present design, unless they are listed as replaced.
 | A live game | [Growing types](decisions/growing-types.md), [SQL writes](decisions/sql-writes.md), [accounts](decisions/accounts.md), [spreadsheets](decisions/spreadsheets.md), [analysts' tools](decisions/analysts.md), [typed arguments](decisions/typed-arguments.md) |
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Right answers | [Restores go by a record](decisions/restores-by-record.md), [what a world hears](decisions/what-a-world-hears.md), [the planner](decisions/restore-planner.md), [the command](decisions/restore-command.md), [unsent log](decisions/unsent-log-belongs-to-the-node.md), [time in doubt](decisions/time-in-doubt.md), [keys in doubt](decisions/keys-in-doubt.md), [steady time](decisions/steady-time.md), [retired names](decisions/retired-names.md), [exports](decisions/exports-say-so.md), [events in order](decisions/events-in-order.md), [minor version 3](decisions/protocol-minor-3.md) |
-| A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md), [quick repair](decisions/quick-repair.md), [what a match costs](decisions/what-a-match-costs.md), [operating many worlds](decisions/operating-many-worlds.md) |
-| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md) |
-| More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), and a design for [a replicator for each shard](decisions/replicator-for-each-shard.md) |
-| Any query, live | [Probes](decisions/probes.md), [queries at a rate](decisions/queries-at-a-rate.md) |
+| A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md), [quick repair](decisions/quick-repair.md), [what a match costs](decisions/what-a-match-costs.md), [operating many worlds](decisions/operating-many-worlds.md), [cells](decisions/cells.md), [slow pings](decisions/slow-pings.md), [a reboot beside a lost zone](decisions/a-reboot-beside-a-lost-zone.md) |
+| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md), [strained nodes](decisions/strained-nodes.md) |
+| More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), and a design for [workers for the replicator](decisions/replicator-for-each-shard.md), [cheaper work](decisions/cheaper-work.md) |
+| Any query, live | [Probes](decisions/probes.md), [queries at a rate](decisions/queries-at-a-rate.md), [templates](decisions/templates.md) |
+| One full world | [What fills it](decisions/what-fills-one-world.md), [healing it](decisions/healing-a-full-world.md) |
+| A fast game, in any engine | [Prediction](decisions/prediction.md), [the world's clock](decisions/world-clock.md), [a client for C](decisions/client-for-c.md), [garbage in C#](decisions/csharp-garbage.md), [stuck ticks](decisions/stuck-ticks.md) |
 | Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
@@ -52,7 +54,7 @@ Measurements and checks, each of its own day.
 | Checks at b27bd50b and after | [The core](runs/outside-check-of-the-core-at-b27bd50b.md), [clients](runs/outside-check-of-clients-at-b27bd50b.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-b27bd50b.md) and [fresh seeds](runs/seeds-from-940000000.md). Then the fixes to [restores](runs/outside-check-of-restores-at-b08c5a47.md), [nodes](runs/outside-check-of-the-nodes-fixes-at-b08c5a47.md) and [clients and files](runs/outside-check-of-client-and-file-fixes-at-b08c5a47.md). Then [the core](runs/outside-check-of-the-core-at-dae2a5ad.md) and [sleep and restores](runs/outside-check-of-sleep-and-restores-at-dae2a5ad.md) |
 | Checks at dae2a5ad and after | [The core and matches](runs/outside-check-of-the-core-and-matches-at-dae2a5ad.md), [clients](runs/outside-check-of-clients-at-dae2a5ad.md), [restores and upgrades](runs/outside-check-of-restores-and-upgrades-at-dae2a5ad.md). Then the fixes to [SQL, files and clients](runs/outside-check-of-the-last-fixes-at-cee77f68.md) and to [the archive](runs/outside-check-of-the-archive-fixes-at-2f337d4a.md), and the later ones to [matches and clients](runs/outside-check-of-match-and-client-fixes-at-d514e858.md) and [restores](runs/outside-check-of-restore-fixes-at-d514e858.md), [the core and restores after the last fix](runs/outside-check-of-the-core-and-restores-at-293a6d30.md) |
 | With the express path | [The promise check](runs/promise-check-with-the-express-path.md), and [what the first changes gain](runs/what-the-main-jobs-first-changes-gain.md) |
-| The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md) |
+| The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md). [30,000 players on twelve machines](runs/night-of-30000.md), and [20,000 worlds on one](runs/twenty-thousand-worlds.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
