@@ -1,61 +1,89 @@
-# A replicator for each shard
+# Workers for the replicator
 
-This is a design, and is not built. It follows [the split of the host](splitting-the-host.md) and [the express path](express-path.md), whose page has the measurements that call for it.
+[The crate's page](../../crates/node/README.md) says what they are. This follows [the split of the host](splitting-the-host.md) and [the express path](express-path.md), and replaces a design of a whole replicator for each shard.
 
 ## The problem
 
-One thread gives every copy its turns, and reads and writes every peer's link. Whatever is saved in a turn, that thread bounds the node, so more cores stop helping.
-Until this is built, run a large machine as several nodes in one zone.
+One thread gave every copy its turns, and read and wrote every peer's link. Whatever is saved in a turn, that thread bounds the node, so more cores stop helping.
+On nodes of two cores it took 135 µs for each action, and so carried 7,400 a second. A node of the launch night must carry 20,800 with a zone lost, which is 48 µs for each.
 
-## The parts
+## Where that thread's time goes
 
-| Part | How many | Owns |
+`fleet-capacity --node-cores 6 --players 14400 --seconds 14 --gb 0.5`, with one worker and so one thread. It is one run on a 32-core EPYC virtual machine without LTO, by `perf` at 299 Hz for 10 s. The nodes used 13 of their 18 cores.
+
+| Threads | Share | µs an action |
 |---|---|---|
-| Control | One | The life, notes, pings and the handshake; `Host`; the directory's copy; `FleetControl`; placement, spools and the queue for memory |
-| Worker | One for each shard | A `Copies` with its rows, a `ShardState`, its alarms and turn queue, and a *channel* to each peer |
-| Log | One thread | As now: one log, one mark and one life |
+| Gateways, with their small worlds | 66% | 301 |
+| Executors and views of other worlds | 14% | 65 |
+| **The replicator** | **12%** | **56** |
+| Of that, copies' turns | 7.6% | 34 |
+| Giving events to rows and copies | 1.7% | 8 |
+| All else: sockets, decoding, frames, mail to other threads and the node's own upkeep | 3.1% | 14 |
+| Jobs; the log | 3.4%; 3.2% | 16; 15 |
 
-`copy/`, `commit/`, `state/` and `replication` see only a `Context`, and do not change. A worker is today's `replicator/{copies,express,waking,turn_queue,alarms,sweep}.rs`.
+So three quarters of it concerns one world at a time, and a design that leaves the rest on one thread allows about 70,000 actions a second.
+
+**The 135 µs was not the figure for a large node.** That thread had a core to itself here, its passes held more, and a larger slice of the night has larger worlds. It was 54% busy, while each of the node's four gateways was 72% busy.
+
+## The options
+
+| Option | Leaves on one thread | Changes | Verdict |
+|---|---|---|---|
+| A replicator for each shard, as actors: 64 slots that move, a channel to each peer for each, and a frozen view of the node | The log | The peers' protocol, the numbering of writes, fencing and notes. By guess 3,900 lines | Not built. Each worker's own channels multiply the packets between peers, and a worker's view of a peer can be stale |
+| The same with a fixed number, and no slots that move | The log | All of that but the moves | Not built. It has the same packets, and nodes of different sizes must split every frame |
+| Several nodes on one machine | Nothing | Nothing | It works, but multiplies links, logs and pings |
+| A second thread for the sockets and the mail | Five sixths | A hand-over for each message | Not built. It gains a fifth, once |
+| **Workers that fork and join within one poll** | A quarter | No message, record or revision | Chosen |
+| The same, but the replicator picks each batch of copies and lends them out | The first touch of each copy, which is most of the cost | The same | Not built |
+
+Forking keeps the hard questions from arising. There is one view of each peer, and it cannot change while a worker runs. A write has one number, a peer gets one frame, and a note or a fence needs no worker's word.
+Nodes of one cluster may have any numbers of workers, beside nodes of any revision. The simulator runs the workers one after another, which gives what threads would.
 
 ## The decisions
 
-**A world's worker is a function of its id,** the same on every node: one of 64 *slots*, by a hash. A node gives its slots to as many workers as it has shards.
-A frame then holds the items of one worker, and the receiver hands each on by its slot. Nodes of one size have the same table, so nearly every frame goes whole to one worker.
-The other way, for each node to choose freely, balances better. But every frame would be split on arrival, which is a hand-over between threads for each item.
+**Only steady, played worlds go to workers.** Elections, moves, sleep and the directory stay on the replicator's thread, with their pacing as it was. A copy that needs a turn for any other reason is left to that thread too.
+Reviews of steady worlds do go, since they are a sixth of the time.
 
-**Order is kept for each channel, and not for each link.** A link's sequence numbers, chunked messages, unsent items and `InFlightMessages` become a channel's. `Link` keeps what pings tell: the boot, life, health and clock.
-A gap in a channel is told only to that worker's copies. A channel needs a last word, since a lost last message is noticed only by the next. So each worker's last sequence rides in control's ping.
-Each channel is a connection of its own, so that no thread reads for another. With *cells*, where a slot's worlds share three nodes, a worker has four to six of them. Without cells, a node of 8 workers and 24 peers has 192, and a packet for nearly every item. So cells come first.
+**A copy's requests wait for the join.** It already saw the node only through `HostView`, so a worker's view keeps them in a list, sends included. Four requests were read back within the turn.
 
-**A worker reads a frozen `Arc<NodeView>`:** the peers' boots, lives and health, the directory, the calendar and the disk's state. Control sends a new one as an event, and the worker forgets each peer whose boot has changed *before* it uses it.
-A message carries its sender's boot, and a worker drops any that its view does not name. So no worker counts an acknowledgement of one process beside a message from the next, which is what `Group::forget` is for.
-A worker that is behind only takes a peer for up, or down, a little longer. That is a delay, which Raft allows.
+| Read back | Now |
+|---|---|
+| Whether memory was reserved | A worker says no, and the copy's next turn is on the replicator's thread |
+| What a spool has lost | It is read, and then forgotten by a request |
+| Whether the world has a spool, just after adding to it | The view looks in the list too. Otherwise the archive's sender could have taken that for a gap |
+| Whether a read of the directory is confirmed | The copy finds out at its next try, 40 ms later |
 
-**Fencing a lost disk needs every worker's word.** `node lost` answers only when each has confirmed the view that has the fence. So does a note: control leaves one only once every worker has stopped, and its last write has been issued.
-Those are the only two places where a promise rests on the whole node's having heard something.
+**What paces the whole node is behind a lock:** the queue of rebuilds, and the turns to trim, wake and check. Threads take those places in any order, and any order is one that a single thread might have had. No short turn takes the lock.
 
-**Writes are numbered by worker.** `WriteLog` and `Flushed` gain the worker's number. The log's thread takes all the workers' writes in one frame, and tells each its last. A world's records keep their order, since one worker has it.
-The bound on unflushed bytes is divided among them. The disk's health goes by the longest wait of any.
+**Nothing overtakes mail.** An event that waits for a worker must be counted before its sender is forgotten or fenced, and answered on the link that it came by.
+So the workers open their mail before any event but a frame, a flush, an ordinary ping, or a message for a world that has none. `Copies` asserts that no copy with mail is changed.
+Opening it before every other event would be simpler, but pings and jobs' results would then cut most batches into pieces too small to share.
 
-**A slot moves** when shards split or merge. The old worker folds its rows, and waits until its last write is durable, since write numbers are the worker's and groups hold them. It then sends the `WorldCopy`s, their world clocks and their jobs' counts.
-Messages that come meanwhile are dropped, and the new worker tells each copy that messages were lost. A move costs a flush and a round trip, so a slot moves at most once in several seconds.
+**One worker takes the same path as eight.** So there is one behaviour to test, and small nodes test it.
 
-**The four requests with answers** are each given a home. `send` and `send_keyed` are the worker's own. `reserve_memory` becomes a request to control, and the copy is woken by the answer, as it is now when it has to wait. `take_spool_losses` becomes an event.
-The node's memory and its report are sums of what each worker sends at each measure. `local_messages` go to the receiver's worker through its mailbox.
+**The replicator never waits for a thread to wake.** It offers the work, begins on it, and waits only for threads that have begun. A scoped pool such as `rayon`'s waits for every task that it spawned, which on a full machine is a wait for the scheduler.
+That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is woken for each 32 events, so a quiet node, or one busy world, wakes none.
 
-## The steps
+**Bounds are divided.** The workers have two rounds of turns between them, and each has its part of the room for unflushed entries. What is over goes to the replicator's own queue.
 
-Each can land whole. The first three change no message, so the simulator's trace hash can prove them, as it did for the split of the host.
+## What it gains
 
-| Step | Makes | Size, by guess |
+GAINS
+
+## How it was tested
+
+Each simulated node has one to four workers, and those of one cluster differ. In the fault test each start of a node takes the next of 7, 1, 4 and 2, with a thread for each however little it has to do.
+
+| Planted bug | Caught by | Seeds |
 |---|---|---|
-| 1 | `Copies` the only way to a copy, and a world's items one stream with its messages. **Done,** with the express path | |
-| 2 | `Worker`, a struct of the copies and their queues, which `Replicator` calls. Control's sixty reads of copies become a summary that the worker keeps, and events | 900 lines |
-| 3 | `Channel` out of `Link`, and `NodeView` out of `Host`, with one worker | 700 |
-| 4 | The worker an actor with a mailbox, in both shells. Writes are numbered by worker. Planted bugs: a note before a worker has stopped, and a message from a boot that the view does not name | 600 |
-| 5 | Slots, several workers, and a channel for each. It needs a revision. A peer of an earlier one gets all its messages through worker 0 | 900 |
-| 6 | Cells in placement, and slots that move with their players' gateway | 800 |
+| `worker-takes-issued-for-flushed` | Promise 1 | 1 |
+| `event-overtakes-mail` | The assertion in `Copies` | 1 |
+| `mail-outlives-its-process` | The same | 1 |
 
-## What would be next
+Five planted bugs of the express path were tried again, and each was caught within seven seeds. TESTS
 
-The log's thread. Its cost for each record does not fall with more workers, so it would bound a node at three or four times what one worker carries. Workers should then encode and check their own records, and the log's books need a queue in place of their `BTreeMap`.
+**A fourth could not be caught in 60 seeds, and was taken out.** It let a world's later mail overtake what its worker had returned. That reorders two of a peer's messages, which Raft survives. The order is kept all the same.
+
+## What stands in the way
+
+STANDS
