@@ -317,6 +317,9 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         least_stay: LEAST_STAY,
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
+        // Backlogs are short, and calls read few rows.
+        scouted_entries: 2,
+        least_scouted_lookups: 1,
         // So that a few players fill a node, in some runs.
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,
