@@ -83,7 +83,7 @@ The later savings were each 2 to 4 µs in that build's profile: the log's end, t
 | Handing entries over, and searching them for fences and urgent checks | 8 | One search as an entry is logged |
 | All else, none of it over 4 | 41 | |
 
-The profile is flat, and most of it is the first touch of each of a copy's many parts. So no further step of this kind will give a factor of three, and [a replicator for each shard](replicator-for-each-shard.md) is needed.
+The profile is flat, and most of it is the first touch of each of a copy's many parts. So no further step of this kind will give a factor of three, and the turns must be shared among [workers](replicator-for-each-shard.md).
 The log's thread is not the bound yet. It takes 17 µs an action to make its frames, and the rest is for each flush.
 
 ## How it was tested

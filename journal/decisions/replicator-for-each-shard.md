@@ -68,7 +68,18 @@ That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is wo
 
 ## What it gains
 
-GAINS
+**Small nodes and single worlds are no slower, as far as a busy machine can tell.** These are 34c6607e against the same with workers, in turn, without LTO, on eight reserved cores whose caches and disk were shared with compilers. No answer was wrong or missed.
+
+| | Before | With workers |
+|---|---|---|
+| `fleet-capacity --players 4200`, two cores and one worker: µs an action | 540; 535 | 596; 529; 538 |
+| Its reply p99, ms | 64; 63 | 46; 58; 57 |
+| `busy-world --players 1500`: reply p50 and p99, ms | 6.6 and 13.8 | 6.3 and 14.0 |
+| `transfer`, thousands a second, in pairs | 342; 204; 223; 238 | 245; 188; 213; 222 |
+
+`transfer` was lower in every pair. In the first, the machine's load doubled between the two. In the others the new build ran first while the load was falling, and the host stole up to 2.5%. So a loss of a few percent is not ruled out.
+
+SIXCORES
 
 ## How it was tested
 
@@ -80,10 +91,13 @@ Each simulated node has one to four workers, and those of one cluster differ. In
 | `event-overtakes-mail` | The assertion in `Copies` | 1 |
 | `mail-outlives-its-process` | The same | 1 |
 
-Five planted bugs of the express path were tried again, and each was caught within seven seeds. TESTS
+Five planted bugs of the express path were tried again, and each was caught within seven seeds. 1,080 storms passed, as did every directed scenario at four seeds. Two fault tests, of 75 s and of 90 s with `--fleet --matches`, broke no promise.
 
 **A fourth could not be caught in 60 seeds, and was taken out.** It let a world's later mail overtake what its worker had returned. That reorders two of a peer's messages, which Raft survives. The order is kept all the same.
 
 ## What stands in the way
 
-STANDS
+- **Gateways fill first.** A node of six or eight cores has four, and their threads also run the small worlds, which is two thirds of all its work.
+- **What happens to a whole node is still reviewed on one thread.** When a peer is lost, every played world has its next review there.
+- **The replicator's cost for each action was not cut,** nor the log's. At 56 and 15 µs they are a sixth of a node's work, and the profile is still flat: the largest parts are `Group::advance`, `Intake::submit` and `SystemInputs::propose`, at about 6 µs each.
+- **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. Hence no more than one for every two cores.
