@@ -64,6 +64,10 @@ Opening it before every other event would be simpler, but pings and jobs' result
 **The replicator never waits for a thread to wake.** It offers the work, begins on it, and waits only for threads that have begun. A scoped pool such as `rayon`'s waits for every task that it spawned, which on a full machine is a wait for the scheduler.
 That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is woken for each 32 events, so a quiet node, or one busy world, wakes none.
 
+**Threads are used only while one would be nearly full.** The first build used them whenever a poll had 64 events, on the guess that shorter polls are always worth having.
+In a night of 30,000 players on twelve nodes of eight cores, the replicator then took 0.45 of a core and its helpers 0.31, where one thread had taken 0.57. And a node whose host stole half its time answered in 3 s at the p99, against 0.5 s in an earlier night, presumably since each join waited for its most stolen core. Other changes lay between those nights.
+So `helper_demand.rs` wants threads only while the workers take 0.55 of a core, and does without for 5 s whenever the waits for them exceed the time that they gave. That rule has a unit test, and has not been tried on stolen cores.
+
 **Bounds are divided.** The workers have two rounds of turns between them, and each has its part of the room for unflushed entries. What is over goes to the replicator's own queue.
 
 ## What it gains
@@ -79,7 +83,7 @@ That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is wo
 
 `transfer` was lower in every pair. In the first, the machine's load doubled between the two. In the others the new build ran first while the load was falling, and the host stole up to 2.5%. So a loss of a few percent is not ruled out.
 
-SIXCORES
+**The target, that six cores hold 85% as many players each as two, is not shown.**
 
 ## How it was tested
 

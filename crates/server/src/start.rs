@@ -203,9 +203,7 @@ fn start_threads(
     })?;
 
     let mut replicator = node.replicator;
-    replicator.set_threads(Box::new(Helpers::start(
-        settings.config.tuning.replicator_workers,
-    )?));
+    replicator.set_threads(helpers(&settings.config.tuning)?);
     let mut parts: Vec<Box<dyn Part>> = vec![Box::new(ReplicatorPart {
         replicator,
         network: Network::new(reactor, listener, credentials(settings))?,
@@ -227,6 +225,10 @@ fn start_threads(
     };
     Shards::start(parts, addresses.waiting_writes.clone(), cores, on_failure)?;
     Ok(addresses)
+}
+
+fn helpers(tuning: &reprise_node::Tuning) -> io::Result<Box<Helpers>> {
+    Helpers::start(tuning.replicator_workers, tuning.events_per_thread == 1).map(Box::new)
 }
 
 fn credentials(settings: &Settings) -> Credentials {

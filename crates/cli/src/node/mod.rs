@@ -165,7 +165,7 @@ struct Node {
     /// The most threads that replicate worlds at the same time [default: one for every two cores, up to 8]
     #[arg(long, env = "REPRISE_REPLICATOR_WORKERS", value_parser = clap::value_parser!(u8).range(1..=64))]
     replicator_workers: Option<u8>,
-    /// How many waiting events are worth another of those threads
+    /// How many waiting events are worth another of those threads. With 1 they are used whatever the load
     #[arg(long, hide = true, env = "REPRISE_EVENTS_PER_THREAD", value_parser = clap::value_parser!(u16).range(1..))]
     events_per_thread: Option<u16>,
     /// The most threads that serve clients [default: one for every one to four cores]

@@ -5,15 +5,22 @@
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem, thread};
 
 use parking_lot::{Condvar, Mutex};
 use reprise_node::Threads;
+use reprise_os::clock::thread_time;
 
 use crate::limits::STACK_BYTES;
-use crate::runtime::cores;
+use crate::runtime::helper_demand::{ForkTimes, HelperDemand};
+use crate::runtime::{clock, cores};
 
-pub(crate) struct Helpers(Arc<Shared>);
+pub(crate) struct Helpers {
+    shared: Arc<Shared>,
+    /// Without it, helpers are used whatever the load.
+    demand: Option<HelperDemand>,
+}
 
 #[derive(Default)]
 struct Shared {
@@ -29,19 +36,22 @@ struct State {
     /// How many more threads may take it up, and how many are at it.
     wanted: usize,
     running: usize,
+    /// The processor time that they have given to it.
+    helped: Duration,
     panic: Option<Box<dyn Any + Send>>,
 }
 
 impl Helpers {
-    /// The replicator's own thread runs one of its workers.
-    pub(crate) fn start(workers: u8) -> io::Result<Self> {
+    /// The replicator's own thread runs one of its workers. Only a test wants helpers that are eager.
+    pub(crate) fn start(workers: u8, are_eager: bool) -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
         for _ in 1..workers {
             let (shared, builder) = (shared.clone(), thread::Builder::new());
             let builder = builder.name("worker".to_owned()).stack_size(STACK_BYTES);
             crate::spawn_detached(builder, move || shared.help())?;
         }
-        Ok(Self(shared))
+        let demand = (!are_eager).then(HelperDemand::default);
+        Ok(Self { shared, demand })
     }
 }
 
@@ -62,8 +72,11 @@ impl Shared {
             if wakes_another {
                 self.offered.notify_one();
             }
+            let had_run = thread_time();
             let result = catch_unwind(AssertUnwindSafe(work));
+            let helped = thread_time().saturating_sub(had_run);
             state = self.state.lock();
+            state.helped += helped;
             state.panic = state.panic.take().or(result.err());
             state.running -= 1;
             if state.running == 0 {
@@ -79,15 +92,30 @@ impl Threads for Helpers {
         // `state`. It is taken out below, even after a panic, and nothing returns or unwinds until the count is zero.
         let lent =
             unsafe { mem::transmute::<&(dyn Fn() + Sync), &'static (dyn Fn() + Sync)>(work) };
-        let mut state = self.0.state.lock();
-        (state.work, state.wanted) = (Some(lent), helpers);
-        drop(state);
-        self.0.offered.notify_one();
+        if (self.demand.as_mut()).is_none_or(|it| it.is_wanted(clock::steady())) {
+            let mut state = self.shared.state.lock();
+            (state.work, state.wanted) = (Some(lent), helpers);
+            drop(state);
+            self.shared.offered.notify_one();
+        }
 
+        let had_run = thread_time();
         let result = catch_unwind(AssertUnwindSafe(work));
-        let mut state = self.0.state.lock();
+        let (own, done_at) = (thread_time().saturating_sub(had_run), clock::steady());
+        let mut state = self.shared.state.lock();
         state.work = None;
-        self.0.finished.wait_while(&mut state, |it| it.running > 0);
+        self.shared
+            .finished
+            .wait_while(&mut state, |it| it.running > 0);
+        let helped = mem::take(&mut state.helped);
+        if let Some(demand) = &mut self.demand {
+            let waited = clock::steady().since(done_at) * u32::from(!helped.is_zero());
+            demand.count(ForkTimes {
+                own,
+                helped,
+                waited,
+            });
+        }
         if let Some(panic) = state.panic.take().or(result.err()) {
             drop(state);
             resume_unwind(panic);
@@ -104,7 +132,7 @@ mod tests {
 
     #[test]
     fn no_helper_is_at_the_work_once_the_caller_has_returned() {
-        let mut helpers = Helpers::start(4).unwrap();
+        let mut helpers = Helpers::start(4, true).unwrap();
         for _ in 0..2000 {
             let (begun, ended) = (AtomicUsize::new(0), AtomicUsize::new(0));
             helpers.run(2, &|| {
@@ -119,7 +147,7 @@ mod tests {
 
     #[test]
     fn all_that_are_wanted_come_and_a_helpers_panic_is_the_callers() {
-        let (mut helpers, caller) = (Helpers::start(3).unwrap(), thread::current().id());
+        let (mut helpers, caller) = (Helpers::start(3, true).unwrap(), thread::current().id());
         let meeting = Barrier::new(3);
         let work = || {
             meeting.wait();

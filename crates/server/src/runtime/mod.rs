@@ -5,6 +5,7 @@ pub(crate) mod code_cache;
 pub(crate) mod compiler;
 pub(crate) mod cores;
 pub(crate) mod executors;
+mod helper_demand;
 pub(crate) mod helpers;
 pub(crate) mod jobs;
 pub(crate) mod last_words;
