@@ -82,8 +82,17 @@ So `helper_demand.rs` wants threads only while the workers take 0.55 of a core, 
 | `transfer`, thousands a second, in pairs | 342; 204; 223; 238 | 245; 188; 213; 222 |
 
 `transfer` was lower in every pair. In the first, the machine's load doubled between the two. In the others the new build ran first while the load was falling, and the host stole up to 2.5%. So a loss of a few percent is not ruled out.
+In one pair of small `failover` runs, the worst gap at a kill was 181 ms before and 151 after.
 
-**The target, that six cores hold 85% as many players each as two, is not shown.**
+**The target, that six cores hold 85% as many players each as two, is not shown.** These are one run each of `fleet-capacity` at 800 players a core, for 10 s on a quiet 32-core EPYC virtual machine. They are of 89f6589a, which has other changes too.
+
+| Cores a node | Cores used | µs an action | Reply p50; p99, ms | Watchers' p99 | Verdict |
+|---|---|---|---|---|---|
+| 2 | 4.7 of 6 | 487 | 25; 44 | 76 | Holds |
+| 6 | 9.5 of 18 | 329 | 36; 63 | 230 | Too slow |
+
+The larger nodes missed with half their cores idle. Their replicator took 0.53 of a core, and so never called on a helper. Why they were slow was not traced; the watchers' figure suggests that writes were being spaced. No smaller slice was tried.
+So we were wrong that this thread is what holds a node of six cores back, and **no run has yet been bound by it with workers on.** The 70,000 above is arithmetic, and not a measurement.
 
 ## How it was tested
 
