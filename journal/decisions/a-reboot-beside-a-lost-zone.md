@@ -40,3 +40,9 @@ The longest waits at the reboot were still 15 to 22 s. A survivor must take 4,00
 A refused client could keep its socket until the copy serves, as one that was already connected does.
 
 No design meets 2 s here. The world has one voter of three until the machine is back, and no real machine reboots so quickly. That would take five voters.
+
+## A second reading
+
+Nothing was broken, by reading. Every share applies the records that concern all worlds, so deletions, lost disks, notes and the founding are the same in each, and the first share's are kept.
+A recap is skipped only while the world has had nothing but appends and commits since it was last settled, and only if it names the same entry, epoch and commit.
+Segments off the chain are now read ahead, and their errors are dropped unseen. A client's shorter head start can cost a far socket its place only in the first 20 s of a search.

@@ -59,7 +59,7 @@ One allocation in each 512 KiB was traced, on a node of 34c6607e with 4,800 play
 | Change | The rule | By itself |
 |---|---|---|
 | A shorter history | On a node that batches, beyond the last 3 s it takes an eighth of the rows' weight or 256 KiB, where it took all or 1 MiB. That is about a quarter of a minute of Lanternfall | Nearly all of the 2.5 GB above, by the trace |
-| History is sorted late | Changes are set aside as they come. A job sorts each MiB, so a small world's are forgotten first, unless someone resumes | 2.2 points. A first resume then sorts up to a MiB |
+| History is sorted late, which was [taken out](#a-second-reading) | Changes are set aside as they come. A job sorts each MiB, so a small world's are forgotten first, unless someone resumes | 2.2 points. A first resume then sorts up to a MiB |
 | Audits know leaves | An audit keeps each leaf's sums under a checksum of its bytes, and counts only the leaves that it does not know. Every byte is still read | 2.0 points. What is left is reading the memory |
 | Waiting is not overrunning | On such a node a turn overruns by its thread's own clock, or after 40 ms | The threads above. It was not measured apart from the next two |
 | A full pass finishes its turns | With no core to spare it takes them for 30 ms, where after 2.5 to 7.5 it gave them to the pools. 64 replays may queue, where 8 did | |
@@ -101,3 +101,20 @@ With six cores a node the same size did not hold: 329 µs, 63 ms and 230, on 9.5
 - That view actors on replicas, or entering WebAssembly, were large. Without its history an unwatched view actor has under 1%, and so has resetting instances.
 - That the gateways made needless system calls. All but `send` come to 1%.
 - That a checksum would make audits eight times cheaper. It made them twice as cheap.
+
+## A second reading
+
+**Late sorting was taken out,** which gives back its 2.2 points. The shorter history stays. 227241ca5 has the code.
+
+- To forget unsorted changes it cleared the whole history, with its positions. A view that nothing has touched stays at an old position. So a player who only listened for events, or watched a quiet table,
+  was reloaded in a failover and told of missed events, once the world's *other* tables had made a quarter of a minute of changes. [The spare room](vouching-for-views.md) for events and quiet tables was gone too.
+- Unsorted changes had no checksum, and in a quiet world lay for ever. A flipped bit would have been sealed at the first resume, and sent.
+
+To have it back, forgetting must keep the positions, note the last one of each table, and sort the events and small tables. Each log also needs a checksum. That reads every change twice, so it would gain less.
+
+The rest was read and not broken.
+
+- **Audits.** A leaf's checksum covers its sizes, slots, tags and entries, and is seeded by its table and index. Branches, and the order across leaves, are checked in every pass. Passes come as often as before.
+  A flip among the remembered sums fails the audit, and they are dropped with it.
+- **The cached clock** may step back by under 100 µs. Every difference of its readings saturates.
+- **The watchdog** relieves a turn that spins after at most two overruns, and one that blocks after 40 ms. `hostile` has still not been run on it.

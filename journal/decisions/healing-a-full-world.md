@@ -44,9 +44,9 @@ There are none on a node that is batching, is short of memory or has under four 
 
 ## Slack while a voter is behind
 
-A voter that is 320 ms behind already told its peers. The primary now holds background timers to a hundredth of the thread meanwhile, and a backlog of ordinary timers to their half.
+A voter that is 320 ms behind already told its peers. The primary now holds background timers to their tenth of the thread meanwhile, for up to five minutes.
 Deep pipelines shrink as they do for a slow gateway: in the scheduler's model they went from all of the thread to 30%. Otherwise one that fills the thread leaves a replica nothing to gain by.
-The account that newcomers of one address share is left alone.
+Costly calls are left alone, and so are a game server's account and the one that newcomers of one address share.
 
 Players' own calls are not slowed. They would be refused to mend a world that is serving them, and giving way begins with background work.
 An absent voter slows nothing either, since it may be away for days.
@@ -63,6 +63,8 @@ and the copy rests for at most 10 s before the next. The last two were added aft
 | Reading back only the patch | It does not know the hashes of the rows that it replaces |
 
 ## Measured: a miss at full size
+
+These runs held background timers to a hundredth, which [was taken back](#a-second-reading). So a world with a background job heals more slowly than they show.
 
 **At 1 GB,** `heavy-calls --full --gb 1 --players 2000 --seconds 15`, with everything on eight cores of a Zen 5 machine that was otherwise full. One run each, without LTO, and the pace was then corrected only before the job began.
 The two found very different paces for the same load, so they compare poorly. Scouts and snapshots shared those cores with three nodes.
@@ -100,3 +102,23 @@ The scenario's usual 60 s of play give that first snapshot more time than our 20
 - **Write a snapshot's indexes side by side.** Each has its own sweep, but they share one packer.
 - **Scout timers.** A background job's reads are as cold as the calls', and its seed still depends on its position.
 - By the formula, 20 s needs `g` of 15 s at `r` = 0.55, with loading among them. So even then the snapshot may be only about 10 s old.
+
+## A second reading
+
+**One slow voter could slow the game, for ever.** A copy whose executor is stuck goes on saying that it is behind. [Overload](overload.md#replicas) has the rule that this broke.
+
+| While any voter was behind | Now |
+|---|---|
+| Background timers had a hundredth, and TIME-6 had been reworded to allow that | They have their tenth, and the promise is as it was |
+| Ordinary timers had half, backlog or not. So a game whose tick takes 60% ran slow | They are not held |
+| A heavy account whose calls take over 100 µs had its window halved with each, down to one call at a time | Only cheap calls count as a pipeline |
+| A game server's token, through which all its players may act, was cut to 16 calls at a time | It is left alone |
+| All of it lasted for as long as the lag | Five minutes |
+
+Keeping the promise adds up to 0.09 to `r` in a world with a background job. That was not timed. A voter that catches up and falls behind by turns starts its five minutes afresh.
+
+**The seed** was read and not broken. It has only logged inputs, so replay, forks and restores agree, and before revision 8 the same 24 bytes are hashed as ever. A sequence runs once in its session, and the hooks that a call causes run after it, by their positions.
+The batch's seed is drawn after the client has chosen, and is never used for another entry. A game's test that expects particular numbers from a connected player's call needs new values. The templates' tests expect none.
+
+**Scouts** were read too. They run in their world's lane of jobs, a panic in one ends only that job, and the executor passes every entry of a stretch, so its index stays within it.
+A scout is stopped only between entries, so one whose calls loop on the old view may hold a job thread for an entry's budgets.
