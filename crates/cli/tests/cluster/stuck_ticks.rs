@@ -79,8 +79,8 @@ fn any_node_leads_to_why_an_http_call_is_failing() {
 
     let shown = find("a second attempt to be shown", || {
         let replica = &stage.urls[others(stage.leader())[0]];
-        let mut shown = stage.order(&format!("outbox show --world west --url {replica}"));
-        Some(shown["failing_calls"][0].take()).filter(|it| it["attempts"].as_u64() > Some(1))
+        let shown = stage.order(&format!("outbox show --world west --url {replica}"));
+        Some(shown["failing_calls"][0].clone()).filter(|it| it["attempts"].as_u64() > Some(1))
     });
     assert_says(&shown["error"], "it answered 503");
     wait_until("a node's log to tell", || {

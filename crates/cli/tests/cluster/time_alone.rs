@@ -162,8 +162,8 @@ fn it_sets_that_aside_though_the_read_copy_has_trimmed_its_log() {
     let (data, mut seen) = (reader.folder.path().join("data"), BTreeSet::new());
     wait_until("the reader to take several snapshots", || {
         (0..20).for_each(|_| write(&stage, &"long".repeat(100)));
-        seen.extend(files(&data, "snapshot-1-").pop());
-        seen.len() > 3
+        seen.extend(proven_snapshots(&data).pop());
+        seen.len() > 8
     });
     write(&stage, "last");
     let notes = stage.rows(NOTES);

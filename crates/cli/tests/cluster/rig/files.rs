@@ -15,7 +15,6 @@ pub(crate) fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// A file that a running node has just removed has none.
 /// The manifests of the first world's proven snapshots, the oldest first.
 pub(crate) fn proven_snapshots(data: &Path) -> Vec<PathBuf> {
     let mut names = files(data, "snapshot-1-");
@@ -23,6 +22,7 @@ pub(crate) fn proven_snapshots(data: &Path) -> Vec<PathBuf> {
     names
 }
 
+/// A file that a running node has just removed has none.
 pub(crate) fn length(path: &Path) -> usize {
     fs::metadata(path).map_or(0, |file| file.len() as usize)
 }
