@@ -12,7 +12,7 @@ use reprise_harness::free_address;
 use reprise_types::WorldId;
 use reprise_wal::{Log, LogOptions, WorldLog};
 
-use crate::rig::files::files;
+use crate::rig::files::{files, proven_snapshots};
 use crate::rig::{Newcomer, Stage, output, wait_until};
 use crate::rivals::PlainFolder;
 use crate::seats::{
