@@ -113,6 +113,11 @@ impl Delivery {
         self.is_running
     }
 
+    /// Whether the executor has taken up the state that it was last given.
+    pub(crate) fn has_answered(&self) -> bool {
+        self.is_running && self.progress.index > LogIndex(0)
+    }
+
     pub(crate) fn has_caught_up(&self) -> bool {
         self.has_caught_up
     }

@@ -29,7 +29,7 @@ mod trimming;
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
 use reprise_replication::Group;
 use reprise_types::input::Check;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_wal::{Entry, WorldLog};
@@ -542,6 +542,12 @@ impl WorldCopy {
         let is_straggling = self.apply_lag.is_straggling(&self.delivery, context);
         if context.world == WorldId::DIRECTORY {
             let since = self.delivery.behind_since().filter(|_| is_straggling);
+            // A reload forgets what the executor had left undone, and cures nothing until the executor answers.
+            let is_unproven = !self.delivery.has_answered() && !planted("reload-cures-a-hang");
+            let since = context
+                .directory_stuck_since()
+                .filter(|_| is_unproven)
+                .or(since);
             context.request(HostRequest::Directory(DirectoryNews::StuckSince(since)));
         }
         // A primary that stutters gives way only to a voter that does not, or the lead would go round and round.

@@ -83,6 +83,10 @@ impl Context<'_> {
         (self.directory_read_at()).is_some_and(|began| self.now() < began + time)
     }
 
+    pub(crate) fn directory_stuck_since(&self) -> Option<Moment> {
+        self.host.directory_reads.stuck_since
+    }
+
     /// Whether this node's directory has long stood still, while the others' go on.
     pub(crate) fn is_directory_stuck(&self) -> bool {
         let since = self.host.directory_reads.stuck_since;

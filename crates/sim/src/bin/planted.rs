@@ -77,6 +77,7 @@ const DIRECTED: &[(&str, &str)] = &[
         "node_returns_empty_beside_many_sleepers",
     ),
     ("no-slack-for-slow-pings", "bystander_is_pinged_slowly"),
+    ("reload-cures-a-hang", "senders_directory_hangs_and_reloads"),
     ("found-without-an-order", "empty_founders_wait_for_an_order"),
     ("audit-only-tables", "flipped_module"),
     ("audit-played-worlds-seldom", "flipped_in_a_played_world"),

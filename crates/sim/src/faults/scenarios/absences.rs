@@ -118,6 +118,35 @@ impl Simulation {
         self.finish()
     }
 
+    /// The directory goes on changing, so the hung copy skips to one snapshot after another.
+    pub(super) fn senders_directory_hangs_and_reloads(&mut self) -> Checked {
+        self.settings.has_quotas = false;
+        self.settings.tuning.survey_interval = ms(30_000);
+        self.settings.tuning.lost_entries = 1;
+        let [sender, ..] = self.open_trade()?;
+        self.until_trade_is_quiet()?;
+        let [primary, ..] = self.cast(sender);
+        (self.machine(primary).hung).push(Address::Executor(WorldId::DIRECTORY));
+        let is_listed = |it: &Self| directory::find(it.directory(), UNPUBLISHED).is_some();
+        self.insist(|| FleetRequest::CreateWorld, UNPUBLISHED, is_listed)?;
+
+        self.send_blob(NAMES[0], "nowhere");
+        let waiting = |it: &Self| it.outside_of(NAMES[0]).outbox.waiting();
+        self.until("the message to be made", |it| waiting(it) > 0)?;
+        for round in 0..15 {
+            self.give_order(FleetRequest::CreateWorld, format!("later{round}"));
+            self.run_for(ms(1000))?;
+        }
+        require!(
+            Promise::Progress,
+            waiting(self) == 0,
+            "world {sender}'s message still waits for node {primary}'s directory"
+        );
+
+        self.release_hung_actors();
+        self.finish()
+    }
+
     fn send_to_a_new_world(&mut self) -> Checked {
         let is_listed = |it: &Self| directory::find(it.directory(), UNPUBLISHED).is_some();
         self.insist(|| FleetRequest::CreateWorld, UNPUBLISHED, is_listed)?;
