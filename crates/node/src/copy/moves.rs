@@ -185,21 +185,16 @@ impl Moves {
         if nodes.len() < goal.len() {
             return nodes.push(joiner);
         }
-        // One that is of no use goes first, and then one in the joiner's zone, so that the world is no worse off in between.
         let peers = &context.host.peers;
         let zone = |node| {
             directory::node(context.host.directory.tables(), node)
                 .map(|it| it.sighting.machine.zone)
         };
-        let worth = |node| {
-            let can_write = peers.disk_failing_since(node).is_none();
-            let keeps_a_zone = zone(node) != zone(joiner);
-            (
-                peers.is_up(node),
-                can_write,
-                group.is_keeping_up(node),
-                keeps_a_zone,
-            )
+        let worth = |node| Worth {
+            is_up: peers.is_up(node),
+            can_write: peers.disk_failing_since(node).is_none(),
+            keeps_a_zone: zone(node) != zone(joiner),
+            is_keeping_up: group.is_keeping_up(node),
         };
         let leavers = nodes.iter_mut().filter(|node| !goal.contains(node));
         if let Some(leaver) = leavers.min_by_key(|node| worth(**node)) {
@@ -221,6 +216,17 @@ impl Moves {
     }
 }
 
+/// What a voter is worth beside a joiner, field by field. Of two that are to leave, the lesser goes first, so that the
+/// world is no worse off in between.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Worth {
+    is_up: bool,
+    can_write: bool,
+    /// It comes before lag, which may pass at any moment. Two voters in one zone would last until the next step.
+    keeps_a_zone: bool,
+    is_keeping_up: bool,
+}
+
 /// The voter that has been declared lost, if the world has only one other. That one can lead, and commit with
 /// a learner's help. But no copy can serve until there is a new voter, since a read needs two seated lives.
 pub(crate) fn lost_partner(configuration: &Configuration, peers: &Peers) -> Option<NodeId> {
@@ -236,4 +242,29 @@ fn needs_no_order(is_disputed: bool, context: &Context<'_>) -> bool {
         && !planted("dispute-waits-for-an-order");
     context.world == WorldId::DIRECTORY
         && (is_tied || lost_partner(&context.configuration, &context.host.peers).is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_voter_in_the_joiners_zone_leaves_before_one_that_lags_but_not_before_one_that_is_down() {
+        let neighbour = Worth {
+            is_up: true,
+            can_write: true,
+            keeps_a_zone: false,
+            is_keeping_up: true,
+        };
+        let laggard = Worth {
+            keeps_a_zone: true,
+            is_keeping_up: false,
+            ..neighbour
+        };
+        let absent = Worth {
+            is_up: false,
+            ..laggard
+        };
+        assert!(absent < neighbour && neighbour < laggard);
+    }
 }
