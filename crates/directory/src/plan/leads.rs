@@ -22,13 +22,13 @@ struct Cost {
 }
 
 impl Cost {
+    /// A world counts as small ever less as it grows. At a sudden step, other leads would go to and fro as its work wavered.
     fn of_played(work_us_per_s: u64) -> Self {
-        let (each, lead) = match work_us_per_s <= SMALL_WORLD_WORK_US_PER_S {
-            true => (0, work_us_per_s * MAX_SEATS as u64),
-            false => (work_us_per_s, work_us_per_s / 2),
-        };
+        let excess = work_us_per_s.saturating_sub(SMALL_WORLD_WORK_US_PER_S);
+        let gathered = (work_us_per_s - excess).saturating_sub(excess / 2);
+        let each = work_us_per_s - gathered;
         // Even the lightest has its entries to send.
-        let lead = lead + LEAST_NEWS.work_us_per_s;
+        let lead = gathered * MAX_SEATS as u64 + each / 2 + LEAST_NEWS.work_us_per_s;
         Self { each, lead }
     }
 }

@@ -687,6 +687,27 @@ fn a_node_that_returns_is_first_given_the_leads_of_played_worlds_however_many_sl
     assert!(least >= 9 && most <= 11, "{least} to {most}");
 }
 
+#[test]
+fn no_lead_goes_to_and_fro_with_a_world_whose_work_wavers() {
+    for work in (10_000..=300_000).step_by(10_000) {
+        let mut fleet = Fleet::new(3, 3, 13);
+        fleet.survey.steady = (1..=3).map(NodeId).collect();
+        (2..=13).for_each(|world| fleet.weigh(world, 0, 10_000));
+        let mut swing = |work| {
+            fleet.weigh(1, 0, work);
+            let hand_overs = Plan::draw(fleet.tables(), &fleet.survey).hand_overs;
+            fleet.settle();
+            hand_overs
+        };
+
+        for step in [work - 1000, work + 1000] {
+            swing(step);
+        }
+
+        assert_eq!([work - 1000, work + 1000].map(swing), [[], []], "{work}");
+    }
+}
+
 /// Every world takes a twentieth of a node's memory.
 fn fleet_of_large_worlds(nodes: u64, worlds: u64) -> Fleet {
     let mut fleet = Fleet::new(nodes, 3, worlds);

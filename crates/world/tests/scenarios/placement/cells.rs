@@ -202,3 +202,59 @@ fn scattered_worlds_are_gathered_one_at_a_time_on_each_node_and_the_played_ones_
     fleet.settle_and_tell("gathered");
     fleet.assert_flat_and_even(13.0);
 }
+
+/// Every weight moves by up to a twentieth about its own, in each of some rounds. Returns how many orders that brings.
+fn orders_while_weights_waver(fleet: &mut Fleet) -> usize {
+    let usual = fleet.survey.worlds.clone();
+    let round = |round: u64| {
+        for (world, Observed { weight, .. }) in &usual {
+            let percent = 95 + (world.0 * 7 + round * 5) % 11;
+            fleet.weigh(world.0, weight.bytes, weight.work_us_per_s * percent / 100);
+        }
+        fleet.settle().1
+    };
+    (0..4).map(round).sum()
+}
+
+#[test]
+fn a_fleet_of_any_shape_comes_to_rest_after_an_upgrade_a_drain_and_a_loss() {
+    const WORLDS: u64 = 600;
+    for (nodes, zones) in [(7, 3), (13, 3), (12, 1), (12, 2), (16, 4), (17, 5), (14, 0)] {
+        let mut fleet = Fleet::new(nodes, zones.max(1), 0);
+        for mut row in Vec::from_iter(directory::nodes(fleet.tables())) {
+            let machine = &mut row.sighting.machine;
+            machine.memory_bytes >>= row.id.0 % 4 / 3;
+            machine.zone.truncate(if zones == 0 { 0 } else { 9 });
+            fleet.call(calls::sight(row.id, row.sighting));
+        }
+        fleet.create(WORLDS);
+        fleet.survey.steady = (1..=nodes).map(NodeId).collect();
+        (1..=WORLDS).for_each(|it| fleet.weigh(it, 16 << 20, 0));
+        (1..=WORLDS / 5).for_each(|it| fleet.weigh(it * 5, 32 << 20, 1_000_000 / (it + 9)));
+        fleet.settle();
+        let share = (WORLDS * 3 / nodes) as usize;
+        let settle = |fleet: &mut Fleet, what: &str, most: usize| {
+            let what = format!("{nodes} nodes in {zones} zones, {what}");
+            let made = fleet.settle_and_tell(&what);
+            let calm = orders_while_weights_waver(fleet);
+            println!("    then {calm}");
+            assert!(made <= most && calm <= 3, "{what}: {made}, then {calm}");
+            for Placement { goal, .. } in fleet.placements() {
+                let used = BTreeSet::from_iter(goal.iter().map(|it| it.0 % zones.max(1)));
+                assert_eq!(used.len() as u64, zones.clamp(1, 3), "{what}");
+            }
+        };
+
+        let revisions = vec![Revision::NEWEST.0; nodes as usize];
+        fleet.stage.apply([revise(&revisions)]);
+        fleet.survey.has_cells = true;
+        settle(&mut fleet, "upgraded", WORLDS as usize * 2);
+        fleet.call(calls::drain(NodeId(4), true));
+        settle(&mut fleet, "drained", share * 4);
+        assert_eq!(directory::votes_of(fleet.tables(), NodeId(4)), []);
+        fleet.call(calls::drain(NodeId(4), false));
+        settle(&mut fleet, "back", share * 4);
+        fleet.lose_with_leads(&[5]);
+        settle(&mut fleet, "lost", share * 4);
+    }
+}
