@@ -59,7 +59,7 @@ One allocation in each 512 KiB was traced, on a node of 34c6607e with 4,800 play
 | Change | The rule | By itself |
 |---|---|---|
 | A shorter history | On a node that batches, beyond the last 3 s it takes an eighth of the rows' weight or 256 KiB, where it took all or 1 MiB. That is about a quarter of a minute of Lanternfall | Nearly all of the 2.5 GB above, by the trace |
-| History is sorted late | Changes are set aside as they come. A job sorts each MiB, so a small world's are forgotten first, unless someone resumes | 2.2 points. A first resume then sorts up to a MiB |
+| History is sorted late, which was [taken out](#a-second-reading) | Changes are set aside as they come. A job sorts each MiB, so a small world's are forgotten first, unless someone resumes | 2.2 points. A first resume then sorts up to a MiB |
 | Audits know leaves | An audit keeps each leaf's sums under a checksum of its bytes, and counts only the leaves that it does not know. Every byte is still read | 2.0 points. What is left is reading the memory |
 | Waiting is not overrunning | On such a node a turn overruns by its thread's own clock, or after 40 ms | The threads above. It was not measured apart from the next two |
 | A full pass finishes its turns | With no core to spare it takes them for 30 ms, where after 2.5 to 7.5 it gave them to the pools. 64 replays may queue, where 8 did | |
@@ -75,14 +75,46 @@ a gateway beside the replicator was split off and merged again, and the threads 
 A slice of 600 players a core now answers in 16 ms, and 31 at the p99, where it took 20 and 39. That is one run of each, on different hosts, and the later had 0.9% stolen.
 It takes more processor time for that: 568 µs an action against 533.
 
+## The result
+
+**The targets of 1,300 and 1,900 players a core are missed.** On a quiet machine, one run of the shipped form held 800 a core at 487 µs an action, with a p99 of 44 ms for replies and 76 for watchers.
+That is no cheaper than before at that size, since a node with room now batches less. No search was run, and `fleet` was not run.
+With six cores a node the same size did not hold: 329 µs, 63 ms and 230, on 9.5 of 18 cores. Such a node has four gateways, which fill first. Both runs also had the replicator's workers, and new rules for spacing writes.
+
 ## What failed
 
 - **Keeping a full pass's turns for the next pass.** That kept them off the pools, but put them behind the writes. Writes get cheaper by waiting and turns do not. Overloaded side by side with 34c6607e, it had 549 misses against 103, and we take this for the cause.
 - **A trial of huge pages, lower priority for jobs and replays, shorter passes for the replicator and a shorter gap.** It had that rule, on a slow host, and 14 of its 17 slices of 1,100 to 1,300 players a core had not got their players in after 115 s.
   Its one pair that can be compared took 394 µs with huge pages and 459 without, for a tenth more memory. Both were overloaded. `cheaper-work-switches.patch` has the switches.
+  A later pair, of 400 players a core on nodes of one core, took 664 µs with them and 823 without, and 2.27 GB against 1.94. But the first answered more slowly, and so batched more, and another run had overlapped them. Huge pages are still the likeliest large gain.
+- **Handing out a thread's last freed blocks first,** in front of mimalloc. Two pairs of that size, side by side, took 916 µs with it against 913, and 808 against 846. That does not pay for unsafe code. It is `cheaper-work-freed-blocks.patch`.
+
+## What stands in the way
+
+1. **Writes,** at a quarter to a third of the time. By arithmetic, about a third of a small world's random changes pass for ticks, and so do not wait for company.
+2. **Cold memory everywhere else,** in items of under 1% each. Moving inputs after an executor's report is about 1.3%, and the log's map of entries 0.6.
+3. **Memory** is still about twice the rows. The allocator's free space is now the largest part of the rest.
+4. **Resumes** were not worked on.
 
 ## Wrong guesses
 
 - That view actors on replicas, or entering WebAssembly, were large. Without its history an unwatched view actor has under 1%, and so has resetting instances.
 - That the gateways made needless system calls. All but `send` come to 1%.
 - That a checksum would make audits eight times cheaper. It made them twice as cheap.
+
+## A second reading
+
+**Late sorting was taken out,** which gives back its 2.2 points. The shorter history stays. 227241ca5 has the code.
+
+- To forget unsorted changes it cleared the whole history, with its positions. A view that nothing has touched stays at an old position. So a player who only listened for events, or watched a quiet table,
+  was reloaded in a failover and told of missed events, once the world's *other* tables had made a quarter of a minute of changes. [The spare room](vouching-for-views.md) for events and quiet tables was gone too.
+- Unsorted changes had no checksum, and in a quiet world lay for ever. A flipped bit would have been sealed at the first resume, and sent.
+
+To have it back, forgetting must keep the positions, note the last one of each table, and sort the events and small tables. Each log also needs a checksum. That reads every change twice, so it would gain less.
+
+The rest was read and not broken.
+
+- **Audits.** A leaf's checksum covers its sizes, slots, tags and entries, and is seeded by its table and index. Branches, and the order across leaves, are checked in every pass. Passes come as often as before.
+  A flip among the remembered sums fails the audit, and they are dropped with it.
+- **The cached clock** may step back by under 100 µs. Every difference of its readings saturates.
+- **The watchdog** relieves a turn that spins after at most two overruns, and one that blocks after 40 ms. `hostile` has still not been run on it.
