@@ -14,6 +14,9 @@ pub(crate) const MAX_PLAYERS_NUMERAL_BYTES: usize = 48;
 pub(crate) const PLAN_BYTES_PER_DECIMAL: usize = 2 << 10;
 /// Evaluating this many operations costs as much as reading a row.
 pub(crate) const OPERATIONS_PER_ROW_CHARGE: usize = 16;
+/// So does comparing this many keys in a report's sort, where a long one counts again for each so many bytes.
+pub(crate) const SORTED_KEYS_PER_ROW_CHARGE: usize = 8;
+pub(crate) const SORTED_BYTES_PER_KEY: usize = 256;
 /// A box is found for a radius that has up to this many, and whose numbers are small enough for floats to be off by far less than one.
 pub(crate) const MAX_RADIUS_PIECES: usize = 64;
 pub(crate) const MAX_RADIUS_NUMBER: f64 = (1_u64 << 44) as f64;

@@ -4,6 +4,7 @@ mod game;
 mod shapes;
 mod watcher;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -237,7 +238,7 @@ fn measure(
         has_rate: !ending.is_empty(),
         views_refused: trial.notes.refusals.len(),
         calls_refused: refused_early + refused,
-        watchers_closed: trial.notes.losses,
+        watchers_closed: trial.notes.losses.len() as u32,
         reconnects: trial.notes.reconnects,
         views_us: micros(after.views_s - before.views_s),
         node_us: micros(after.node_s - before.node_s),
@@ -268,7 +269,7 @@ impl<'a> Trial<'a> {
             tables,
         };
         trial.wait_until("the seats", |it| it.seated == watchers)?;
-        (trial.notes.losses, trial.notes.reconnects) = (0, 0);
+        (trial.notes.losses, trial.notes.reconnects) = (Vec::new(), 0);
         Ok(trial)
     }
 
@@ -292,6 +293,9 @@ impl<'a> Trial<'a> {
         if let Some(refusal) = self.notes.refusals.first() {
             self.venue
                 .announce(format_args!("A view was refused: {refusal}"));
+        }
+        for reason in BTreeSet::from_iter(self.notes.losses.iter().map(ToString::to_string)) {
+            (self.venue).announce(format_args!("A watcher was closed: {reason}"));
         }
         for (watcher, found) in self.notes.views.drain(..) {
             for (query, rows) in views[watcher as usize]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reprise_client::{Config, Core, Event, Verdict, ViewChange};
 use reprise_types::input::Invocation;
-use reprise_types::{Bytes, Data, ErrorCode, Moment};
+use reprise_types::{Bytes, Data, Error, ErrorCode, Moment};
 
 use super::shapes::Packed;
 use crate::lanternfall::skim;
@@ -48,8 +48,8 @@ pub(super) struct Notes {
     pub(super) seated: u32,
     pub(super) watching: u32,
     pub(super) refusals: Vec<String>,
-    /// Connections, views and queries that the node took away.
-    pub(super) losses: u32,
+    /// Why the node took away each connection, view or query that it did.
+    pub(super) losses: Vec<Error>,
     /// Connections that either side gave up as silent, as happens on a machine that is short of processors.
     pub(super) reconnects: u32,
     /// For each watcher that is checked, the packed rows of each of its queries. There are none if it has lost some.
@@ -65,7 +65,7 @@ impl Notes {
         self.seated += other.seated;
         self.watching += other.watching;
         self.refusals.extend(other.refusals);
-        self.losses += other.losses;
+        self.losses.extend(other.losses);
         self.reconnects += other.reconnects;
         self.views.extend(other.views);
     }
@@ -172,9 +172,9 @@ impl Bot for Watcher {
             Event::Disconnected(error) if error.code == ErrorCode::Unavailable => {
                 notes.reconnects += 1
             }
-            Event::Disconnected(_) | Event::ViewLost(_) | Event::QueryLost { .. } => {
-                notes.losses += 1
-            }
+            Event::Disconnected(error)
+            | Event::ViewLost(error)
+            | Event::QueryLost { error, .. } => notes.losses.push(error),
             _ => {}
         }
     }

@@ -45,9 +45,16 @@ impl Output {
                 let column = plain(selected.sorted_by(&order.term, scope)?);
                 SortKey::new(column, scope.field(column), order.is_descending)
             };
-            let order = select.order.iter().map(key).collect::<Result<_, _>>()?;
+            let order = select
+                .order
+                .iter()
+                .map(key)
+                .collect::<Result<Vec<_>, _>>()?;
             let columns = selected.totals.into_iter().map(plain).collect();
-            (Projection::Columns(columns), order)
+            (
+                Projection::Columns(columns),
+                SortKey::without_repeats(order),
+            )
         };
         Ok(Self {
             fields,
@@ -115,7 +122,9 @@ impl Selected {
             let column = Total::bind(term, scope)?.as_plain();
             let column = column.ok_or_else(|| bad_query("a total cannot be in GROUP BY"))?;
             check_order(scope.field(column))?;
-            groups.keys.push(column);
+            if !groups.keys.contains(&column) {
+                groups.keys.push(column);
+            }
         }
         for order in &select.order {
             let total = self.sorted_by(&order.term, scope)?;
@@ -131,6 +140,7 @@ impl Selected {
             let key = SortKey::new(Column { side: 0, place }, field, order.is_descending)?;
             groups.order.push(key);
         }
+        groups.order = SortKey::without_repeats(groups.order);
 
         let mut plain = groups.totals.iter().filter_map(|total| total.as_plain());
         match plain.find(|column| !groups.keys.contains(column)) {

@@ -36,6 +36,17 @@ impl SortKey {
         })
     }
 
+    /// Leaves out those that cannot break a tie, since their columns have come already.
+    pub(crate) fn without_repeats(keys: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut order = Vec::<Self>::new();
+        for key in keys {
+            if order.iter().all(|earlier| earlier.column != key.column) {
+                order.push(key);
+            }
+        }
+        order
+    }
+
     /// Compares two choices of a row from each table.
     pub(crate) fn compare(keys: &[Self], left: &[RowRef<'_>], right: &[RowRef<'_>]) -> Ordering {
         let mut orderings = keys.iter().map(|key| {
@@ -95,12 +106,7 @@ impl Top {
             is_descending,
         });
 
-        let mut order = Vec::<SortKey>::new();
-        for key in given.into_iter().chain(tie_break) {
-            if order.iter().all(|earlier| earlier.column != key.column) {
-                order.push(key);
-            }
-        }
+        let order = SortKey::without_repeats(given.into_iter().chain(tie_break));
         Ok(Self { order, limit })
     }
 

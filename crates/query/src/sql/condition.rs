@@ -62,7 +62,7 @@ impl Cursor<'_> {
             && self.peek_second() == &Token::LParen
             && self.take_keyword(Keyword::EXISTS)
         {
-            return exists(&*self.subquery()?);
+            return exists(&*self.subquery()?, &self.tables);
         }
         self.test()
     }

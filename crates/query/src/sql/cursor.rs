@@ -20,6 +20,8 @@ pub(super) struct Cursor<'a> {
     /// From `$1`, the type of each that is declared or cast.
     pub(super) parameters: Vec<Option<SqlType>>,
     pub(super) subqueries: usize,
+    /// What the innermost statement calls its tables, so far.
+    pub(super) tables: Vec<String>,
     /// How many brackets, `NOT`s and subqueries it is inside.
     pub(super) depth: usize,
     pub(super) is_rule: bool,
@@ -46,6 +48,7 @@ impl<'a> Cursor<'a> {
             listed_values: 0,
             parameters: Vec::new(),
             subqueries: 0,
+            tables: Vec::new(),
             depth: 0,
             is_rule: false,
             needs_zone: false,
@@ -143,11 +146,13 @@ impl<'a> Cursor<'a> {
         };
         if self.peek() == &Token::LParen {
             if column.eq_ignore_ascii_case("exists") {
-                return Err(bad_query(format!("there is no EXISTS; {ON_SUBQUERIES}")));
+                return Err(bad_query(format!(
+                    "EXISTS is only a condition, and not in a rule; {ON_SUBQUERIES}"
+                )));
             }
             return Err(bad_query(format!(
-                "`{column:.64}(…)` is not supported here; the only functions are COUNT, SUM, MIN \
-                 and MAX, and for an administrator AVG, COALESCE and DATE_TRUNC"
+                "`{column:.64}(…)` is not supported here; the only functions are COUNT, SUM, MIN, \
+                 MAX, AVG, COALESCE and DATE_TRUNC"
             )));
         }
         Ok(ColumnName { table, column })

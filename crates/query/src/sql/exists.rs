@@ -7,15 +7,18 @@ use reprise_types::Error;
 use super::{ColumnName, Comparison, Condition, Item, Literal, Operand, Select, Term};
 use crate::bad_query;
 
-/// The condition that a subquery finds some row. It may equate one of its columns with one of the outer query's.
-pub(super) fn exists(select: &Select) -> Result<Condition, Error> {
+/// The condition that a subquery finds some row. It may equate one of its columns with one of the outer query's,
+/// whose tables have these names. Any other `a.b` is a field of one of its own columns.
+pub(super) fn exists(select: &Select, outer_tables: &[String]) -> Result<Condition, Error> {
     if select.is_grouped() || select.offset.is_some() || select.limit == Some(0) {
         return Err(bad_query(
             "a subquery after EXISTS has no totals, GROUP BY, OFFSET or LIMIT 0",
         ));
     }
     let is_outer = |name: &ColumnName| {
-        (name.table.as_ref()).is_some_and(|table| select.tables.iter().all(|it| it.name() != table))
+        (name.table.as_ref()).is_some_and(|table| {
+            outer_tables.contains(table) && select.tables.iter().all(|it| it.name() != table)
+        })
     };
     let (mut links, mut conditions) = (Vec::new(), Vec::new());
     for conjunct in select.conditions.iter().flat_map(Condition::conjuncts) {

@@ -70,7 +70,9 @@ impl Cursor<'_> {
     pub(super) fn subquery(&mut self) -> Result<Arc<Select>, Error> {
         self.count_subqueries(1)?;
         self.require(&Token::LParen)?;
+        let outer = std::mem::take(&mut self.tables);
         let select = self.select()?;
+        self.tables = outer;
         self.require(&Token::RParen)?;
         Ok(Arc::new(select))
     }
@@ -171,6 +173,7 @@ impl Cursor<'_> {
 
     fn table(&mut self) -> Result<FromTable, Error> {
         let (table, alias) = (self.table_name()?, self.alias()?);
+        self.tables.push(alias.as_ref().unwrap_or(&table).clone());
         Ok(FromTable {
             table,
             alias,

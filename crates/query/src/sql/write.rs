@@ -53,7 +53,7 @@ impl Cursor<'_> {
             self.require_keyword(Keyword::INTO)?;
             Ok((self.table_name()?, self.insert()?))
         } else if self.take_keyword(Keyword::UPDATE) {
-            let table = self.table_name()?;
+            let table = self.changed_table()?;
             self.require_keyword(Keyword::SET)?;
             Ok((
                 table,
@@ -61,10 +61,16 @@ impl Cursor<'_> {
             ))
         } else if self.take_keyword(Keyword::DELETE) {
             self.require_keyword(Keyword::FROM)?;
-            Ok((self.table_name()?, Change::Delete(self.filter()?)))
+            Ok((self.changed_table()?, Change::Delete(self.filter()?)))
         } else {
             Err(self.expected("INSERT, UPDATE or DELETE"))
         }
+    }
+
+    fn changed_table(&mut self) -> Result<String, Error> {
+        let table = self.table_name()?;
+        self.tables = vec![table.clone()];
+        Ok(table)
     }
 
     fn insert(&mut self) -> Result<Change, Error> {

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_query::{Budget, History};
-use reprise_types::{ErrorCode, Identity, Position, Schema, Type, Visibility};
+use reprise_types::{ErrorCode, Field, Identity, Position, Schema, Type, Visibility};
 use serde_json::{Value as Json, json};
 
 use crate::game::{ANN, BOB, Game, describe, table, told};
@@ -178,4 +178,76 @@ fn a_live_count_in_a_subquery_is_of_visible_rows_and_can_be_resumed() {
     let past = history.since(Position(0)).unwrap();
     let missed = past.resume(tables, &view, &mut { Budget::UNLIMITED });
     assert_eq!(describe(&missed.unwrap()[0]), expected);
+}
+
+/// `DATE_TRUNC` has its argument twice, so this text stands for 16⁸ copies of its innermost column.
+#[test]
+fn looking_for_a_radius_does_not_walk_through_subqueries_that_compute() {
+    let truncated = |it| (0..4).fold(it, |it, _| format!("DATE_TRUNC('day', {it})"));
+    let nested = (0..8).fold("x".to_owned(), |it, _| {
+        format!("(SELECT {} FROM monster)", truncated(it))
+    });
+    for product in [format!("{nested} * 1"), format!("(x - {nested}) * x")] {
+        let sql = format!("SELECT id FROM monster WHERE {product} < 4");
+        let error = Game::new().catalog.query(&sql, ANN).unwrap_err();
+        assert!(error.message.contains("at most 512 terms"), "{error}");
+    }
+}
+
+fn monsters(count: usize) -> Game {
+    let mut game = Game::new();
+    (0..count).for_each(|id| game.put("monster", json!([id, id * 37 % count, 0])));
+    game
+}
+
+#[test]
+fn a_long_constant_is_paid_for_in_each_copy_that_a_plan_keeps_or_a_row_gets() {
+    let (game, text, ones) = (monsters(10), "a".repeat(10_000), ["1"; 100].join(","));
+    for clause in ["ORDER", "GROUP"] {
+        let sql = format!("SELECT DISTINCT '{text}' FROM monster {clause} BY {ones}");
+        assert!(game.catalog.query(&sql, ANN).unwrap().footprint() > 100 * text.len());
+        assert!(cost(&game, &sql) > 10 * 100 * text.len() / 2048);
+    }
+    let sql = format!("SELECT id FROM monster WHERE COALESCE('{text}', '') LIKE '%a_b%'");
+    assert!(cost(&game, &sql) > 10 * text.len() / 512);
+}
+
+#[test]
+fn a_sort_by_many_keys_pays_for_its_comparisons_and_one_by_a_few_for_none() {
+    let game = monsters(1024);
+    let sql = |ties: usize| {
+        let keys = "y, ".repeat(ties);
+        format!("SELECT x + 0 AS x FROM monster ORDER BY {keys} x DESC")
+    };
+    assert_eq!(game.ask(ANN, &sql(200))[1], json!({"x": 1022}));
+    assert!(cost(&game, &sql(200)) > 1024 * 10 * 200 / 8);
+    assert_eq!(cost(&game, &sql(3)), 1024);
+}
+
+#[test]
+fn a_field_inside_exists_is_that_of_the_subquerys_own_row() {
+    let place = Type::Struct(vec![Field::new("x", Type::U32)]);
+    let columns = [("id", Type::U64), ("place", place), ("goal", Type::U32)];
+    let tables = vec![table("unit", Visibility::Public, &columns, &[&[0]])];
+    let reducers = Vec::new();
+    let mut game = Game::with_schema(Schema { tables, reducers });
+    game.put("unit", json!([1, {"x": 5}, 5]));
+    game.put("unit", json!([2, {"x": 6}, 7]));
+
+    let sql = "SELECT id FROM unit WHERE EXISTS (SELECT * FROM unit v WHERE place.x = v.goal)";
+    assert_eq!(game.ask(ANN, sql), json!([{"id": 1}, {"id": 2}]));
+    let sql = "DELETE FROM unit WHERE EXISTS (SELECT * FROM unit v WHERE v.id = unit.id)";
+    game.catalog.write(sql, &[], Identity::OWNER).unwrap();
+}
+
+/// A sort is charged by the row, so repeats would be work that no one pays for.
+#[test]
+fn an_ordinary_query_sorts_and_groups_by_each_column_once() {
+    let plan = |sql: String| format!("{:?}", Game::new().catalog.query(&sql, ANN).unwrap());
+    for sql in [
+        "SELECT id FROM monster ORDER BY y?, x",
+        "SELECT COUNT(*) FROM monster GROUP BY y? ORDER BY y?",
+    ] {
+        assert_eq!(plan(sql.replace('?', ", y")), plan(sql.replace('?', "")));
+    }
 }

@@ -3,13 +3,17 @@
 //! A view that is kept by its operations must equal a fresh load, which reads the tables and keeps nothing.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reprise_query::{Budget, FeedId, Feeds, LiveQuery, WorkLimits};
+use reprise_query::{
+    Budget, FeedId, Feeds, History, Lease, LiveQuery, Memory, Passage, Watcher, WorkLimits,
+};
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Identity, IndexId, Schema, Table, Type, Visibility};
+use reprise_types::upgrade::Plan;
+use reprise_types::{Identity, IndexId, Position, Schema, Table, TableId, Type, Visibility};
 use serde_json::json;
 
 use crate::game::{Game, table};
@@ -135,17 +139,25 @@ fn change(game: &mut Game, drift: i32, dice: &mut ChaCha8Rng) {
     }
 }
 
+fn personal_query(shapes: &[&str], dice: &mut ChaCha8Rng) -> (Identity, String) {
+    let player = dice.random_range(0..40);
+    let sql = shapes
+        .choose(dice)
+        .unwrap()
+        .replace('#', "(SELECT b FROM link WHERE a = ?)");
+    (viewer(player), sql.replace('?', &player.to_string()))
+}
+
 impl View {
     fn open(shapes: &[&str], game: &mut Game, dice: &mut ChaCha8Rng) -> Self {
-        let player = dice.random_range(0..40);
-        let sql = shapes
-            .choose(dice)
-            .unwrap()
-            .replace('#', "(SELECT b FROM link WHERE a = ?)");
-        let sql = sql.replace('?', &player.to_string());
-        let query = game.live(viewer(player), &sql);
+        let (player, sql) = personal_query(shapes, dice);
+        let query = game.live(player, &sql);
+        Self::loaded(game.feeds.open(query.clone()).unwrap(), sql, query, game)
+    }
+
+    fn loaded(feed: FeedId, sql: String, query: LiveQuery, game: &Game) -> Self {
         let mut view = Self {
-            feed: game.feeds.open(query.clone()).unwrap(),
+            feed,
             sql,
             query,
             rows: BTreeMap::new(),
@@ -245,6 +257,80 @@ fn follow_and_compare(shapes: &[&str]) {
         }
         views.iter().for_each(|it| game.feeds.close(it.feed));
         assert!(game.feeds.is_empty());
+    }
+}
+
+/// Memory that is refused now and then.
+struct Fickle(Mutex<ChaCha8Rng>);
+
+impl Memory for Fickle {
+    fn take(&self, _: Watcher, _: usize, _: bool) -> Option<Lease> {
+        (self.0.lock().unwrap().random_bool(0.9)).then(|| Arc::new(()) as Lease)
+    }
+}
+
+#[test]
+fn groups_stay_exact_as_members_are_given_up_on_and_through_upgrades_and_resumes() {
+    let seeds = std::env::var("PROBE_SEEDS").map_or(2, |it| it.parse().unwrap());
+    let shapes = [&SHARED_SHAPES[..], &SHARED_SHAPES, &SHAPES].concat();
+    for seed in 0..seeds {
+        let (mut game, dice) = (game(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let memory = Fickle(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
+        game.feeds = Feeds::default().with_memory(memory);
+        (0..1000).for_each(|_| change(&mut game, 0, dice));
+        game.commit();
+        let (mut views, mut history, mut lost) = (Vec::new(), History::new(usize::MAX), 0);
+        for round in 0..60 {
+            for connection in (views.len() as u64..150).map(|it| round * 150 + it) {
+                let (player, sql) = personal_query(&shapes, dice);
+                let (query, principal) = (game.live(player, &sql), player.into());
+                let watcher = Watcher {
+                    connection,
+                    principal,
+                };
+                if let Ok(feed) = game.feeds.open_for(watcher, query.clone()) {
+                    let view = View::loaded(feed, sql, query, &game);
+                    views.push((connection, (round, view.rows.clone()), view));
+                }
+            }
+            let count = *[1, 3, 10, 60].choose(dice).unwrap();
+            (0..count).for_each(|_| change(&mut game, 0, dice));
+            let (made, tables) = (game.commit(), game.store.tables());
+            history.record(Position(round), Position(round + 1), &made, []);
+            let changes = game.feeds.advance(tables, &made, []);
+            let mut ended = changes.overrun().to_vec();
+            lost += ended.len();
+
+            for (_, (since, first), view) in &mut views {
+                let (fresh, mut rows) = (view.load(&game), view.rows.clone());
+                if dice.random_bool(0.05) {
+                    let (past, queries) = (history.since(Position(*since)), [view.query.clone()]);
+                    let missed =
+                        (past.unwrap()).resume(tables, &queries, &mut { Budget::UNLIMITED });
+                    let (missed, mut rows) = (missed.unwrap(), first.clone());
+                    if fresh != rows || view.query.result().is_none() {
+                        apply(&mut rows, view.table(&game), &missed[0]);
+                    }
+                    assert!(rows == fresh, "seed {seed}, resuming {}", view.sql);
+                }
+                let operations = changes.get(view.feed).unwrap_or_default();
+                apply(&mut rows, view.table(&game), operations);
+                let is_right = rows == fresh || ended.contains(&view.feed);
+                assert!(is_right, "seed {seed}, round {round}: {}", view.sql);
+                view.rows = rows;
+            }
+            if dice.random_bool(0.1) {
+                let (schema, written) = (game.catalog.schema(), TableId(dice.random_range(0..6)));
+                let plan = Plan::new(schema.clone(), schema.clone(), &[]).unwrap();
+                let passage = Passage::new(&plan, |it| it == written);
+                ended.extend(game.feeds.carry_over(&passage));
+            }
+            game.feeds.audit(0, &mut { isize::MAX });
+            for (connection, _, view) in views.extract_if(.., |it| ended.contains(&it.2.feed)) {
+                game.feeds.close_for(connection, view.feed);
+            }
+        }
+        assert!(lost > 0);
     }
 }
 

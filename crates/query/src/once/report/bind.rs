@@ -4,12 +4,13 @@ use reprise_types::limits::MAX_COLUMNS;
 use reprise_types::write::Operation;
 use reprise_types::{Error, Field, IndexId};
 
+use super::cost::constant_bytes;
 use super::matches::{Inputs, Join, Test};
 use super::{Computed, Report, radius};
 use crate::bad_query;
 use crate::compute::{self, Step, Term, item_named, optional};
 use crate::limits::{MAX_BOXED_RADII, MAX_REPORT_TERMS};
-use crate::plan::{Column, Scope, Selection, SortKey, is_comparable, without_option};
+use crate::plan::{Column, Scope, Selection, check_order, is_comparable, without_option};
 use crate::sql::{
     self, ColumnName, Comparison, Condition, FromTable, Item, Operand, Piece, Select,
 };
@@ -46,14 +47,8 @@ impl Report {
             if select.is_distinct && !items.iter().any(|it| it.steps == term.steps) {
                 return Err(bad_query("with DISTINCT, sort only by what is selected"));
             }
-            let column = Column {
-                side: 0,
-                place: binder.report.outputs.fields.len() as u16,
-            };
-            binder
-                .report
-                .order
-                .push(SortKey::new(column, &term.field, order.is_descending)?);
+            check_order(&term.field)?;
+            binder.report.descents.push(order.is_descending);
             binder.output(&term)?;
         }
 
@@ -270,14 +265,12 @@ impl<'a> Binder<'a> {
             Some(_) => self.of_group(&term.steps)?,
             None => of_row(&term.steps, &mut self.report.inputs, &self.terms)?,
         };
-        self.report.outputs.push(term.field.clone(), formula);
-        Ok(())
+        (self.report.outputs).push(term.field.clone(), formula, &self.terms.scope)
     }
 
     fn measure(&mut self, steps: &[Step], field: Field) -> Result<(), Error> {
         let formula = of_row(steps, &mut self.report.inputs, &self.terms)?;
-        self.report.measures.push(field, formula);
-        Ok(())
+        (self.report.measures).push(field, formula, &self.terms.scope)
     }
 
     /// The operations that work it out from a group. Steps in a row that make up a key are always one operand.
@@ -344,8 +337,16 @@ fn of_row(
 }
 
 impl Computed {
-    fn push(&mut self, field: Field, formula: Vec<Operation>) {
+    /// A name or a number in `ORDER BY` or `GROUP BY` stands for a whole formula, so the text does not bound these.
+    fn push(
+        &mut self,
+        field: Field,
+        formula: Vec<Operation>,
+        scope: &Scope<'_>,
+    ) -> Result<(), Error> {
+        scope.spend(size_of_val(&formula[..]) + constant_bytes(&formula))?;
         self.fields.push(field);
         self.formulas.push(formula);
+        Ok(())
     }
 }

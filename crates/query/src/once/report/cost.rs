@@ -15,6 +15,8 @@ pub(super) struct Cost {
     growth: usize,
     /// The longest value that one of its subqueries stands for, in memory.
     found_bytes: usize,
+    /// Its passes along its own constants, in bytes.
+    constant_bytes: usize,
 }
 
 impl Cost {
@@ -29,7 +31,9 @@ impl Cost {
             _ => 1,
         };
         let has_subquery = formula.iter().any(|it| matches!(it, Operation::First(_)));
+        let patterns = formula.iter().filter(|it| matches!(it, Operation::Like(_)));
         Self {
+            constant_bytes: constant_bytes(formula) * (1 + patterns.map(passes).sum::<usize>()),
             operations: formula.len(),
             passes: formula.iter().map(passes).sum(),
             growth: formula.iter().map(growth).max().unwrap_or(1),
@@ -43,11 +47,24 @@ impl Cost {
         for cost in costs {
             let passed = cost.passes * (row_bytes * cost.growth + cost.found_bytes);
             budget.require_bytes(passed)?;
-            (operations, bytes) = (operations + cost.operations, bytes + passed);
+            (operations, bytes) = (
+                operations + cost.operations,
+                bytes + passed + cost.constant_bytes,
+            );
         }
         let passing = bytes / PASSED_BYTES_PER_WORK / WORK_PER_ROW_CHARGE;
         budget.spend_rows(operations / OPERATIONS_PER_ROW_CHARGE + passing)
     }
+}
+
+/// The length of a formula's texts.
+pub(super) fn constant_bytes(formula: &[Operation]) -> usize {
+    let length = |operation: &Operation| match operation {
+        Operation::Text(text) => text.len(),
+        Operation::Blob(bytes) => bytes.len(),
+        _ => 0,
+    };
+    formula.iter().map(length).sum()
 }
 
 /// How many bytes of memory a packed byte may become. Each item of a list is a whole value.

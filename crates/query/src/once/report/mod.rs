@@ -16,7 +16,8 @@ use self::cost::{Cost, growth};
 use self::matches::{Inputs, Join, Matcher, Test};
 use super::join::JoinPlan;
 use super::sum::Sum;
-use crate::plan::{Datum, Halt, RowRef, SortKey};
+use crate::limits::{SORTED_BYTES_PER_KEY, SORTED_KEYS_PER_ROW_CHARGE};
+use crate::plan::{Datum, Halt, RowRef};
 use crate::sql::{Aggregate, Function};
 use crate::{Budget, Query, bad_query};
 
@@ -38,7 +39,8 @@ pub(crate) struct Report {
     outputs: Computed,
     selected: usize,
     is_distinct: bool,
-    order: Vec<SortKey>,
+    /// For each that it is sorted by, whether that is descending.
+    descents: Vec<bool>,
 }
 
 type Packed = Result<Vec<u8>, Error>;
@@ -114,7 +116,7 @@ impl Report {
                 "test the rest of the condition on each row",
             ),
             (self.keys.is_some(), "add up the groups"),
-            (!self.order.is_empty(), "sort the rows"),
+            (!self.descents.is_empty(), "sort the rows"),
         ];
         let joins = self.joins.iter().map(|it| it.describe(schema));
         joins
@@ -158,7 +160,7 @@ impl Report {
             }
             // Only the first `enough` can be in the result, so a ranking of a large table holds few rows.
             if rows.len() / 2 > enough.max(64) && !self.is_distinct {
-                self.sort(&mut rows);
+                self.sort(&mut rows, budget)?;
                 spare_bytes += rows.drain(enough..).map(|it| weight(&it)).sum::<usize>();
             }
             Ok::<_, Error>(rows.len())
@@ -170,24 +172,47 @@ impl Report {
                 }
             }
             None => each_match(budget, &mut |inputs, budget| match add(inputs, budget)? {
-                count if count >= enough && self.order.is_empty() => Err(Halt::Enough),
+                count if count >= enough && self.descents.is_empty() => Err(Halt::Enough),
                 _ => Ok(()),
             })?,
         }
 
-        self.sort(&mut rows);
+        self.sort(&mut rows, budget)?;
         Ok(rows
             .iter()
             .map(|row| Bytes::copy_from_slice(start_of(row, self.columns())))
             .collect())
     }
 
-    fn sort(&self, rows: &mut [Vec<u8>]) {
-        rows.sort_by(|left, right| {
+    /// Each comparison is one pass along two rows' keys. That is paid for if those are many, or long.
+    fn sort(&self, rows: &mut Vec<Vec<u8>>, budget: &mut Budget) -> Result<(), Error> {
+        let (shown, keys) = self.outputs.fields.split_at(self.selected);
+        if keys.is_empty() || rows.is_empty() {
+            return Ok(());
+        }
+        let split = rows.drain(..).map(|row| (start_of(&row, shown).len(), row));
+        let mut split = Vec::from_iter(split);
+        let charge = |(start, row): &(usize, Vec<u8>)| {
+            (keys.len() + (row.len() - start) / SORTED_BYTES_PER_KEY) / SORTED_KEYS_PER_ROW_CHARGE
+        };
+        budget
+            .spend_rows(split.iter().map(charge).sum::<usize>() * split.len().ilog2() as usize)?;
+
+        split.sort_by(|left, right| {
             let [left, right] =
-                [left, right].map(|bytes| [RowRef::with_fields(&self.outputs.fields, bytes)]);
-            SortKey::compare(&self.order, &left, &right)
+                [left, right].map(|(start, row)| row::columns(keys, &row[*start..]));
+            let pairs = left.zip(right).zip(keys.iter().zip(&self.descents));
+            let mut orderings =
+                pairs.map(
+                    |((left, right), (key, is_descending))| match is_descending {
+                        true => datum(key, right).cmp(&datum(key, left)),
+                        false => datum(key, left).cmp(&datum(key, right)),
+                    },
+                );
+            orderings.find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
         });
+        rows.extend(split.into_iter().map(|it| it.1));
+        Ok(())
     }
 
     /// The keys and totals of each group that passes `HAVING`.

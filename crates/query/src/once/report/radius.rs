@@ -84,9 +84,10 @@ impl Centre<'_> {
 fn squares(formula: &[Piece]) -> Option<Vec<(&ColumnName, Centre<'_>)>> {
     match split(formula)? {
         (left, Add, right) => Some(squares(left)?.into_iter().chain(squares(right)?).collect()),
-        // Syntax has no equality of its own.
-        (left, Multiply, right) if format!("{left:?}") == format!("{right:?}") => {
-            Some(vec![distance(left)?])
+        (left, Multiply, right) => {
+            let (square, _) = distance(left).zip(distance(right))?;
+            // Syntax has no equality of its own. A distance is no longer than its text, but other formulas share their parts.
+            (format!("{left:?}") == format!("{right:?}")).then(|| vec![square])
         }
         _ => None,
     }
@@ -97,7 +98,9 @@ fn distance(formula: &[Piece]) -> Option<(&ColumnName, Centre<'_>)> {
         [Piece::Column(name)] => Some((name, Centre::Number(0.0))),
         [Piece::Column(name), other, Piece::Operator(Subtract)]
         | [other, Piece::Column(name), Piece::Operator(Subtract)] => match other {
-            Piece::Subquery(select) => Some((name, Centre::Subquery(select))),
+            Piece::Subquery(select) if select.is_ordinary(false) => {
+                Some((name, Centre::Subquery(select)))
+            }
             _ => Some((name, Centre::Number(number(other)?))),
         },
         [Piece::Column(name), other, Piece::Operator(Add)] => {
