@@ -102,3 +102,22 @@ The refusal is now excused only if the model's own result was over that limit si
 **A fourth risk was missed at first: planning.** The binder of formulas had only ever met administrators. Timing fourteen hostile texts of 16 kB found a sum of 8,000 terms with one decimal that took 8 s,
 and a numeral of 14,000 digits in an `IN` of 1,000 values that took 100 s, on the gateway's thread. A player's query now has at most 512 terms, and numerals of 48 characters. The worst that we could then write took 20 ms on a loaded machine, and its plan's size is charged for that.
 The long numeral is now passed over for everyone. An administrator can still write the long sum.
+
+## A second reading of what players compute
+
+It timed 25 hostile texts against what each was charged, on a loaded machine, once each. An honest row took about a microsecond there. Each fault has a test in `computing.rs` that failed before.
+
+| Fault | Before | The rule now |
+|---|---|---|
+| Looking for a radius compared a product's two sides by writing them out. `DATE_TRUNC` has its argument twice, and subqueries in it are shared, so each 94 bytes of text made that 16 times as long | 6 ms for 320 bytes, and 65 ms for 414. At 800 it ran out of memory, before any term was counted | Only distances are compared, and their subqueries compute nothing |
+| A report's sort stepped to each key from the start of its row, and no comparison was charged | 24 s for 2,000 rows and 246 keys, charged as 94,000 rows | A comparison is one pass, which is paid for from eight keys or 2 kB. That sort takes 0.6 s, and is charged as 714,000 |
+| The ordinary planner sorted by a repeated column again. This was older | 0.4 s for 2,000 rows, which is what the world's own thread allows | Repeats are left out, as a live list's were. It takes 1 ms |
+| A constant was free, and `ORDER BY 1, 1, …` copies a formula | A plan of 3.5 MB counted as 449 bytes, and a row took 78 µs for each that was charged | Copies count in the plan, and passes along a constant in the budget |
+| In `EXISTS`, any `a.b` of no table of its own named the outer row, even a struct's field | A wrong answer, if both tables had that column | It must be the name of an outer table |
+
+**No hidden row showed,** by an error, a null, a count or a shared series. Costs were compared under eleven rules, for right and wrong guesses by `LEFT JOIN`, `EXISTS` and counts, with and without 300 hidden rows.
+Under rules that can be published, they differed only with `owner NOT IN (…)`, where a key that the rule excepts costs a row less. That tells what the rule's subquery finds and nothing of the hidden rows, and belongs to [N40](../bugs/queries/N40-what-costs-still-show.md).
+
+**The checker of seed 91570 is as strict as the manual.** It excuses one message, and only if the model's own rows were over the limit. The model's limits are the product's constants, so it would not notice a change to those.
+
+**Left:** `DATE_TRUNC` can repeat a subquery 32 times, so a player's worst planning that was found is ten times a plain query's, or 27 ms. An ordinary sort by many different columns of a wide table is still charged by the row.

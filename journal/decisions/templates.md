@@ -120,3 +120,13 @@ Two shapes still grew with the table. Each pair below is one run, side by side, 
 | The same | | If few of the join's own rows have changed, only the values that can differ are looked up | 165, 97; and in a quieter minute 89, 77 |
 
 The last gains nothing in a sparse world, where it took 49 µs against 48, and does not apply under rules. A join still changes over to a new feed at each move, and is the costliest shape for what it sends.
+
+## A second reading
+
+No wrong view was found. A plain feed moves where it stands only if all its holders move, and that count is sound because a feed that is given up on keeps its hold until the batch ends.
+A new test in `probes.rs` has groups lose members for want of memory, pass through upgrades and resume, and compares each view with a fresh load. It ran under 40 seeds, and the generated tests, which have a plain model, under 1,000 new ones.
+Those generate no `EXISTS` and no count in a subquery, so only fresh loads and a few stories vouch for these.
+
+**The 117 closed watchers were very likely a starved node's, and not their views' cost.** Pausing the generator for up to 24 s, or the whole node for 3 s at a time, closed none.
+Giving only the node's gateway threads the lowest priority, on a loaded machine, closed 47 in `quests-left`. Meanwhile the node counted 241 refusals as `overloaded`, and none as `throttled`, which is the code for a view's cost.
+That fits the [documented rule](../../docs/reference/limits.md) by which a gateway that is half a second behind closes a quarter of its output. The first run's reasons are lost, so the benchmark now prints them.

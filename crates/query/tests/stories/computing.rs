@@ -180,11 +180,11 @@ fn a_live_count_in_a_subquery_is_of_visible_rows_and_can_be_resumed() {
     assert_eq!(describe(&missed.unwrap()[0]), expected);
 }
 
-/// `DATE_TRUNC` has its argument twice, so this text stands for 16⁸ copies of its innermost column.
+/// `DATE_TRUNC` has its argument twice, so this text stands for 16⁷ copies of its innermost column.
 #[test]
 fn looking_for_a_radius_does_not_walk_through_subqueries_that_compute() {
     let truncated = |it| (0..4).fold(it, |it, _| format!("DATE_TRUNC('day', {it})"));
-    let nested = (0..8).fold("x".to_owned(), |it, _| {
+    let nested = (0..7).fold("x".to_owned(), |it, _| {
         format!("(SELECT {} FROM monster)", truncated(it))
     });
     for product in [format!("{nested} * 1"), format!("(x - {nested}) * x")] {
