@@ -42,3 +42,9 @@ With 20 in view, nearly all of it is the cost of each frame and each wake-up.
 ## What is left
 
 No engine's editor was run, and nothing but Linux with GCC. There is no static library, no way to make a match, and no prediction. A live result is copied whole at each change.
+
+## A second reading
+
+A game was built from the CMake package, outside the checkout and under AddressSanitizer, against three nodes. Its callbacks polled, threw, changed the view, removed themselves and closed the client. Two threads each had a client, polled it from a new thread each time, and destroyed it with calls unsettled. Nothing was found, nor with lists that claim 2^62 items.
+
+A C program does not ignore `SIGPIPE`, as a Rust one does. Over 400 cut TLS connections raised none, since every write is a `send` with `MSG_NOSIGNAL`. A change to vectored writes would lose that.

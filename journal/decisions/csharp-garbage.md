@@ -41,3 +41,9 @@ The game's thread took 4.3 µs a change on Mono and now takes 1.7 to 1.9, with 5
 
 A row that enters the view, an event, a call, a column that has been widened, and the rows of a `LiveResult` still allocate some hundreds of bytes each. A changed column that is a struct, a list or text is a new object even with `ReuseRows`.
 Nothing was run under Unity's collector or IL2CPP.
+
+## A second reading
+
+Every `Slice` of a frame is copied or used before the next frame. On Mono, with and without `ReuseRows`, about 440 updates changed random columns of fixed and varying size, under two overlapping queries, with late and nested pumps. Each `before` was the row that had last been shown, the indexes agreed, and without the option no kept row changed.
+
+The columns were `readonly` fields, which Unity's serializer skips and `ref` refuses, so properties take neither away. Unity was not run.

@@ -74,3 +74,18 @@ With the benchmarks' mix, 84% of 2,001 calls were predicted: every `move_to`, `g
 - Several queries together do not cover a read, so a box across two chunks gives up.
 - A reducer's position is a guess, and using it cannot be noticed, since it is in the call's input.
 - There is no prediction in C#, Rust or C, and none of events or results.
+
+## A second reading
+
+Fifteen odd projects in TypeScript were built with planted secrets. Two gave them away, in builds that reported success.
+
+| Project | What clients got | Now |
+|---|---|---|
+| It imports a package that has a direct `eval` anywhere, even for another reducer | **All of its code.** Such an `eval` could name anything, so esbuild shakes nothing. The check for strays looked at the project without its packages | The build for clients makes each `eval` indirect |
+| One statement makes a predicted reducer and another, as a factory does | Both | Refused |
+
+The missing rule was that the result itself was never examined. The build now starts the pruned script in the engine, and stops if that declares any reducer without `predict`, whatever kept it. That also caught a `require` of `index.ts`, which makes one statement of the whole file. The price is that a predicted reducer cannot `run` an unmarked one, and must share a function with it.
+
+Namespace imports, JSON, enums, static fields, CommonJS and several names in one declaration leaked nothing. Code behind `isPrediction()` is still given to clients, as the manual now says. In Rust every table's name and columns are in the module, but a node's welcome has those too.
+
+Left: `const _ = MAP.set(..)` is dropped without a word, and so is a predicted reducer in a file that is `require`d. Each costs a prediction, and no secret.

@@ -7,7 +7,7 @@
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join, resolve } from "node:path";
-import { prune } from "./prune.js";
+import { prune, refuse } from "./prune.js";
 
 /** @typedef {{ line: number, column: number, file: string, sourceLine: number }} Mapping */
 
@@ -170,11 +170,18 @@ async function predictedNames() {
   const { outputFiles: [code] = [], metafile } = await bundle(scriptOptions(LISTING_ENTRY));
   const files = Object.keys(metafile?.inputs ?? {}).filter((it) => !isSdk(it) && existsSync(it));
   if (!code || !files.some((it) => /\bpredict\b/.test(readFileSync(it, "utf8")))) return [];
+  return JSON.parse(load(code.contents));
+}
 
+/**
+ * Starts a script in the engine, and returns its description. One that throws ends the build.
+ * @type {(code: Uint8Array) => string}
+ */
+function load(code) {
   // Node's types leave out WebAssembly.
   const { Module, Instance } = Reflect.get(globalThis, "WebAssembly");
   const engine = new Module(readFileSync(new URL("engine.wasm", import.meta.url)));
-  const script = scriptSection(code.contents, []);
+  const script = scriptSection(code, []);
   const memory = () => Buffer.from(exports.memory.buffer);
   let description = "[]";
   /** @type {Record<string, (...values: number[]) => unknown>} */
@@ -183,12 +190,13 @@ async function predictedNames() {
       room < script.length ? script.length : script.copy(memory(), out),
     finish: (_how, start = 0, length = 0) =>
       (description = memory().toString("utf8", start, start + length)),
+    panic: (start = 0, length = 0) => refuse(memory().toString("utf8", start, start + length)),
   };
   const imports = new Proxy(known, { get: (it, name) => it[String(name)] ?? (() => {}) });
   const { exports } = new Instance(engine, { reprise_v1: imports });
   exports.reprise_prepare();
   exports.reprise_describe();
-  return JSON.parse(description);
+  return description;
 }
 
 /** @type {(out: string) => Promise<void>} */
@@ -207,14 +215,19 @@ startPredicting({ ${named.join()} });`;
     supported: { "template-literal": false },
     legalComments: /** @type {const} */ ("none"),
   };
+  const options = scriptOptions(entry);
   const { outputFiles: [whole] = [] } = await bundle({
-    ...scriptOptions(entry),
+    ...options,
     ...plain,
+    // A direct `eval` could name anything, so with one in any package, esbuild would keep the whole project.
+    define: { ...options.define, eval: "globalThis.eval" },
     format: "esm",
   });
   const isOwn = (/** @type {string} */ file) => !isSdk(file) && !file.includes("node_modules/");
-  const code = prune(loadEsbuild(), whole?.text ?? "", isOwn);
-  writeFileSync(join(out, "script"), scriptSection(Buffer.from(code), []));
+  const code = Buffer.from(prune(loadEsbuild(), whole?.text ?? "", isOwn));
+  // This refuses one that still has another reducer, whatever kept it.
+  load(code);
+  writeFileSync(join(out, "script"), scriptSection(code, []));
 }
 
 /** @type {(out: string) => Promise<void>} */

@@ -42,7 +42,8 @@ function statementsOf(bundle) {
   return bundle.split(/\n(?=[^\s)\]}])/).flatMap((text) => {
     if (!text.startsWith("// "))
       return [{ file, text: text.trim(), declares: DECLARATION.exec(text)?.[1] }];
-    file = text.slice("// ".length).trim();
+    // esbuild also keeps annotations, such as `// @__NO_SIDE_EFFECTS__`.
+    if (!text.startsWith("// @__")) file = text.slice("// ".length).trim();
     return [];
   });
 }
@@ -110,7 +111,7 @@ function changes(text, variable) {
 }
 
 /** @type {(problem: string) => never} */
-function refuse(problem) {
+export function refuse(problem) {
   console.error(problem);
   process.exit(1);
 }

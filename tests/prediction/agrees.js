@@ -52,8 +52,9 @@ await insist(() => world.subscribe(wallet));
 for (let made = 0; made < 150; made++)
   await world.reducers.put.attempt({ ...place(1), how: oneOf([2, 4]) });
 
-const judged = new Map();
-for (let round = 0; round < 150; round++) {
+const [judged, KINDS] = [new Map(), 5 + 12];
+// Some kinds of read need the whole table in view, and by chance 150 rounds may have none of those.
+for (let round = 0; round < (judged.size < KINDS ? 600 : 150); round++) {
   const queries = Array.from(
     { length: 1 + below(4) },
     () => `SELECT * FROM cell c WHERE ${condition()}`,
@@ -94,7 +95,7 @@ for (let round = 0; round < 150; round++) {
     for (const [name, { how }] of calls) judged.set(`${name} ${how}`, story);
   }
 }
-assert.equal(judged.size, 5 + 12, `only these were ever predicted: ${[...judged.keys()]}`);
+assert.equal(judged.size, KINDS, `only these were ever predicted: ${[...judged.keys()]}`);
 assert.ok(world.prediction.unpredicted.get("survey: read `cell` outside the view") > 100);
 assert.ok(world.prediction.unpredicted.get("survey: read `note` outside the view") > 0);
 process.exit();

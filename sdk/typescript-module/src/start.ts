@@ -29,10 +29,15 @@ export function listPredicted(exports: Record<string, unknown>): void {
   engine.setDescription(engine.encodeText(JSON.stringify(names)));
 }
 
-/** Starts the module for clients. It may have other reducers too, which the predicted ones run. */
+/** Starts the module for clients. The bundler does so too, and so never writes one that has another reducer's code. */
 export function startPredicting(predicted: Record<string, unknown>): void {
   registry.isPredicting = true;
-  registry.reducers = registry.reducers.filter((it) => Object.values(predicted).includes(it));
+  if (registry.reducers.some((it) => !it.declaration.predict)) {
+    throw new Error(
+      "a reducer without `predict` would be given to players, since a predicted one runs it, or is made " +
+        "together with it. Declare each in a statement of its own, and put what they share in a function",
+    );
+  }
   start(predicted);
 }
 

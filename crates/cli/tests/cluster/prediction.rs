@@ -69,16 +69,18 @@ fn foresight_source() -> String {
     fs::read_to_string(source_of(FORESIGHT[1]).join("src/index.ts")).unwrap()
 }
 
+fn predicted_in(bindings: &Path) -> String {
+    let text = fs::read_to_string(bindings.join("predicted.js")).unwrap();
+    let module = BASE64_STANDARD.decode(text.split('"').nth(1).unwrap());
+    String::from_utf8_lossy(&module.unwrap()).into_owned()
+}
+
 #[test]
 fn the_module_for_clients_has_none_of_the_secrets_that_are_planted_in_other_reducers() {
     for module in FORESIGHT {
         let whole = bundled_module(module).unwrap();
         let whole = String::from_utf8_lossy(&whole);
-        let text = fs::read_to_string(bindings(module).join("predicted.js")).unwrap();
-        let predicted = BASE64_STANDARD
-            .decode(text.split('"').nth(1).unwrap())
-            .unwrap();
-        let predicted = String::from_utf8_lossy(&predicted);
+        let predicted = predicted_in(&bindings(module));
 
         // A comparison with a constant may be compiled to no text, so the others have to be seen too.
         for planted in [
@@ -94,6 +96,34 @@ fn the_module_for_clients_has_none_of_the_secrets_that_are_planted_in_other_redu
             assert!(!predicted.contains(secret), "{module} gives away {secret}");
         }
     }
+}
+
+#[test]
+fn a_package_that_has_eval_in_it_gives_no_secret_away() {
+    let project = project_with(&(foresight_source() + "\nimport \"optional\";"));
+    let package = project.path().join("node_modules/optional");
+    fs::create_dir_all(&package).unwrap();
+    let source = "exports.load = (name) => eval('require')(name);";
+    fs::write(package.join("index.js"), source).unwrap();
+
+    let out = project.path().join("bindings");
+    run(&mut generate(project.path(), &out));
+
+    let predicted = predicted_in(&out);
+    assert!(predicted.contains("PUBLIC-refusal") && !predicted.contains("SECRET"));
+}
+
+#[test]
+fn a_script_is_refused_if_another_reducer_would_go_to_clients_with_a_predicted_one() {
+    let together = "export const [browse, restock] = [
+        reducer({ predict: true, run() {} }), reducer({ run() { console.log('SECRET'); } })];";
+    let project = project_with(&(foresight_source() + together));
+    let out = project.path().join("bindings");
+
+    let refusal = output(&mut generate(project.path(), &out)).unwrap_err();
+
+    assert_says(refusal, "a reducer without `predict` would be given");
+    assert!(!out.join("predicted.js").exists());
 }
 
 #[test]

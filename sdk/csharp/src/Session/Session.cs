@@ -64,9 +64,9 @@ namespace Reprise
         public Schema Schema => schema;
         public string Node => link?.Phase == Phase.Welcomed ? link.Node.Url : null;
 
-        /// <summary>Milliseconds since the first pump.</summary>
         public WorldClock Clock { get; }
 
+        /// <summary>Milliseconds since the first pump.</summary>
         public double Now => surroundings.Now;
 
         public void Pump()
