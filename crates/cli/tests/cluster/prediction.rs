@@ -105,6 +105,7 @@ fn a_package_that_has_eval_in_it_gives_no_secret_away() {
     fs::create_dir_all(&package).unwrap();
     let source = "exports.load = (name) => eval('require')(name);";
     fs::write(package.join("index.js"), source).unwrap();
+    fs::write(package.join("package.json"), "{}").unwrap();
 
     let out = project.path().join("bindings");
     run(&mut generate(project.path(), &out));
