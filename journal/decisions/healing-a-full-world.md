@@ -74,7 +74,7 @@ The two found very different paces for the same load, so they compare poorly. Sc
 | 34c6607e | 9 | 11.4 s | 24.3 | 17.0 | 5.4 |
 | With scouts and slack | 17 | 6.8 | 28.8 | 21.3 | 5.5 |
 
-The second had no wrong answer, but **52,000 misses while a voter was down or behind,** which the last run below may explain. The first ran out of time before it gave that figure.
+The second had no wrong answer, but **52,000 misses while a voter was down or behind,** which are [not new](#a-second-reading). The first ran out of time before it gave that figure.
 
 **At 4 GB,** `heavy-calls --full --seconds 20`, a guided build on an idle Zen 3 machine. Two runs went side by side, on 16 cores each, and both were stopped after 270 s.
 
@@ -115,7 +115,16 @@ The scenario's usual 60 s of play give that first snapshot more time than our 20
 | A game server's token, through which all its players may act, was cut to 16 calls at a time | It is left alone |
 | All of it lasted for as long as the lag | Five minutes |
 
+In the scheduler's model, a player who made 1,000 calls of 200 µs a second waited 1.4 s at the p99 beside a laggard, and 4 ms without one.
 Keeping the promise adds up to 0.09 to `r` in a world with a background job. That was not timed. A voter that catches up and falls behind by turns starts its five minutes afresh.
+
+**The misses are refusals by a thread that is 90% busy, and the old code has them too.** This is `heavy-calls --full --gb 0.5 --players 2000 --seconds 10 --seed 7`, before the changes above.
+It is one run each, without LTO, with three nodes and the players on eight cores of an overloaded machine. So it shows no gain in healing, and could not: scouts had no core to spare.
+
+| | Answered a second | Misses in 10 s of calm | While healing | Restart | Return | Rebuild | Cold start |
+|---|---|---|---|---|---|---|---|
+| 34c6607e | 17,800 | 5,977 | 56,388 in 60 s | 8.6 s | 25.6 | 25.6 | 3.0 |
+| With scouts and slack | 20,300 | 2,916 | 35,509 in 68 s | 10.9 | 38.8 | 17.8 | 6.3 |
 
 **The seed** was read and not broken. It has only logged inputs, so replay, forks and restores agree, and before revision 8 the same 24 bytes are hashed as ever. A sequence runs once in its session, and the hooks that a call causes run after it, by their positions.
 The batch's seed is drawn after the client has chosen, and is never used for another entry. A game's test that expects particular numbers from a connected player's call needs new values. The templates' tests expect none.
