@@ -25,7 +25,7 @@ These describe the present design, unless they are listed as replaced.
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Right answers | [Restores go by a record](decisions/restores-by-record.md), [what a world hears](decisions/what-a-world-hears.md), [the planner](decisions/restore-planner.md), [the command](decisions/restore-command.md), [unsent log](decisions/unsent-log-belongs-to-the-node.md), [time in doubt](decisions/time-in-doubt.md), [keys in doubt](decisions/keys-in-doubt.md), [steady time](decisions/steady-time.md), [retired names](decisions/retired-names.md), [exports](decisions/exports-say-so.md), [events in order](decisions/events-in-order.md), [minor version 3](decisions/protocol-minor-3.md) |
 | A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md), [quick repair](decisions/quick-repair.md), [what a match costs](decisions/what-a-match-costs.md), [operating many worlds](decisions/operating-many-worlds.md), [cells](decisions/cells.md), [slow pings](decisions/slow-pings.md), [a reboot beside a lost zone](decisions/a-reboot-beside-a-lost-zone.md) |
-| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md), [strained nodes](decisions/strained-nodes.md) |
+| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md), [strained nodes](decisions/strained-nodes.md), [slow nodes](decisions/slow-nodes.md) |
 | More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), [workers for the replicator](decisions/replicator-for-each-shard.md), [cheaper work](decisions/cheaper-work.md) |
 | Any query, live | [Probes](decisions/probes.md), [queries at a rate](decisions/queries-at-a-rate.md), [templates](decisions/templates.md) |
 | One full world | [What fills it](decisions/what-fills-one-world.md), [healing it](decisions/healing-a-full-world.md) |

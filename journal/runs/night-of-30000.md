@@ -8,3 +8,66 @@ One machine cannot answer: it holds a fifth of these players, its processes lose
 A second question is left from [the nights of 250,000](where-the-time-goes.md): **how many of a node's packets go to players, and how many to peers?**
 
 The night was then run again after each group of changes that it called for, to see **whether they hold on machines whose network is full,** which one machine only imitates.
+
+## The answer
+
+**It misses both targets.** The last of four runs had 117,000 misses and a gap of 23 s, so the nights of 90,000 and 250,000 were not run. No run lost or doubled anything, and no world that could be read differed from the model.
+A typical node sends 1,000 to 2,000 packets a second to its peers, and 30,000 to 50,000 to its players. So at this size peers do not matter.
+
+Twelve machines of 8 cores were in three zones, 2 ms apart. The players were on twenty more, of 3 cores, and SeaweedFS held the archive on another. There were 2,459 lasting worlds and about 11 matches a second, with TLS and JWTs signed by HS256.
+The zone that led the directory was cut off and lost its power for 50 s, and 10 s into that another node lost its power and started again. Each night lasted 200 s. Builds had no LTO or profile.
+
+    generator.sh kit out NUMBER 18 HOSTS --seed 7301 --players 30000 --rate 2 --seconds 200
+
+**Each column is one run, on other machines.** Their hosts stole up to half of some nodes' time, so small differences mean nothing.
+
+| | 1: 34c6607e | 2: [spacing for loss and lateness](../decisions/strained-nodes.md), [cells](../decisions/cells.md) | 3: that spacing mended, and [workers](../decisions/replicator-for-each-shard.md) | 4: [slow nodes shed](../decisions/slow-nodes.md), and no workers |
+|---|---|---|---|---|
+| Cores stolen when calm: a typical node; the worst | 0.3; 1.8 | 0.8; 3.9 | 0.3; 4.1 | 0.1; 2.2 |
+| Entering, until the last generator | 32 s | 34 s | 10 s | **9 s** |
+| Players still out after 30 s | 65 | 28 | 0 | **0** |
+| Calm reply: typical; slowest 1% | 54; 485 ms | 84; 672 | 82; 3,353 | 62; 801 |
+| Calm watchers: typical; slowest 1% | 79; 672 ms | 167; 779 | 146; 2,281 | 107; 1,075 |
+| Cores of all nodes, when calm | 34 | 33 | 38 | 35 |
+| Memory, GB | 68 | 69 | 65 | **53** |
+| Packets a second to a player | 22 | 7 | 13 | 12 |
+| Bytes, with headers | 1,000 | 760 | 790 | 870 |
+| The rollout; its longest wait | 18 s; 6 | 117 s; 25 | 24 s; 4 | 32 s; 8 |
+| The longest wait at the zone's loss | 5.7 s | Hidden by the rollout's | 9.2 s | 6.2 s |
+| At the reboot | 25 s | 16 to 18 s | 23 s | 23 s |
+| After the zone's return | 26 s | 12 s | 80 s | **7.5 s** |
+| Misses | 125,300 | 195,329 | 726,458 | 117,248 |
+| Matches not entered, of about 2,650 | 4 | 446 | 0 | **0** |
+| Crossings missed, of 6,901 | 73 | 4,469 | 772 | 215 |
+| Invitations taken up | 116,000 | 32,000 | 55,000 | 80,000 |
+| Matches that could not be checked | 16 | 7 | 1 | 1 |
+
+That is about 850 players for each core that the nodes used. One call in the second night had an unknown outcome. The harness counts a match that it cannot read as a wrong answer. Those of the first night were refused for a moment, and it now asks again. The rest had no copy left by the time it asked, presumably since they had expired.
+
+## Where the fourth night's time went
+
+| Phase | The limit, and how it is counted | Half of the generators | 90% | The last | The tail | A typical node up to the 90%, in cores of its 8 | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Making the worlds | 6 s: 590 core-seconds of work, on 96 cores | 15 s | 16 s | 22 s | 5 s | Computing 3.1; the tunnel 0.5; **idle 4.0.** A flush took 2 ms | More work: they load the largest worlds |
+| Entering | 3 s: 260 core-seconds, and the largest world's arrivals take 2 | 5 s | 7 s | 9 s | 2 s | Computing 3.1, of which TLS and HTTP 0.5; the tunnel 1.3; idle 3.1 | Not traced. The generators had 0.2 of a core idle |
+| The rollout | 1 s: 600 copies on a node at about 15 ms each, on its idle cores | 27 s | 32 s | 32 s | 0 | Computing 3.2, **of which the replicator 0.74;** the tunnel 1.3; idle 2.8 | All were slow alike |
+| A call, when calm | 8 ms: two round trips and two flushes | Typical: 62 ms | | Slowest 1%: 801 ms | | Computing 3.0, of which the replicator 0.65; the tunnel 1.3; idle 2.9. A round trip took 9 ms | Probably a slower machine: one had 3 cores stolen, until it had shed its players |
+| A call, in the faults | 160 ms more at the loss, and the reboot's own 3 s | Typical: 126 ms | | Slowest 2%: missed | | Computing 3.3; the tunnel 1.3; idle 2.7. The fullest had 6,200 players | A fault: nearly all waited for [the reboot](../decisions/a-reboot-beside-a-lost-zone.md) |
+
+**The nodes mostly had cores to spare, and two single threads did not:** the tunnel's, which is the test machines' own, and the replicator's. The players' machines were nearly full too, so some of each wait is theirs.
+
+## What broke first, and wrong guesses
+
+1. **The first night's network filled without a long queue.** The tunnel drops what it cannot carry, so 3 to 5% of packets were resent while a round trip was only 25 to 75 ms, and nothing slowed the watchers.
+2. **The remedy then did more harm than the fault.** Any lateness slowed the watchers and shut the entrance, though it came from stolen time, which fewer writes cannot mend. A third of the players ended outside.
+3. **One slow node stopped a quarter of the worlds.** It led them all after its partner's reboot, and kept them while half its time was stolen. Its backlog outlasted the theft by 40 s.
+4. We expected peers' packets to matter, after the nights of 250,000. They were 4% of the first night's.
+5. A warning that a node had no memory for a world was false: every load passed through that state. The archive's alarms in the first night were the store's, whose host stole half its time.
+
+## What stands in the way
+
+- **The reboot** has nearly all the misses, and cannot take 2 s with three voters. It could take about 7, where it takes 23.
+- **The zone's loss itself holds some players for 6 s.** Ten thousand must make a TLS connection and resume on eight nodes whose tunnels are three quarters full. It was not profiled.
+- **A node's cost hardly follows its calls.** At a quarter of the pace it took 33 cores for 35. Ticks, matches and writes to watchers make up the rest.
+- **A match takes 650 ms to make here,** and about 25 on one quiet machine. It is some twenty hops in a row, each behind a queue.
+- Watchers are slowed to 500 ms in the rollout, on nodes with three idle cores.

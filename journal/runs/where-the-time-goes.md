@@ -91,3 +91,5 @@ The hosts stole 8% of a typical node's time, against 12% before, which flatters 
 
 - The first generator asked each node once whether it led the directory, found none that said so, and took none of its figures for the whole cluster. The faults waited for that line, so the zone lost its power only 192 s into the 240, and returned 40 s later. It may not have led the directory, and no other node rebooted.
 - So this night says little about a zone's loss, beyond this: the longest wait rose from 27 s to 45, and the checks then found nothing lost.
+
+[A second look at these samples](../decisions/strained-nodes.md) found that most packets went to players, and that it was the processors that were full. [The night of 30,000](night-of-30000.md) has the table after the changes that followed.
