@@ -52,7 +52,7 @@ That is about 850 players for each core that the nodes used. One call in the sec
 | Entering | 3 s: 260 core-seconds, and the largest world's arrivals take 2 | 5 s | 7 s | 9 s | 2 s | Computing 3.1, of which TLS and HTTP 0.5; the tunnel 1.3; idle 3.1 | Not traced. The generators had 0.2 of a core idle |
 | The rollout | 1 s: 600 copies on a node at about 15 ms each, on its idle cores | 27 s | 32 s | 32 s | 0 | Computing 3.2, **of which the replicator 0.74;** the tunnel 1.3; idle 2.8 | All were slow alike |
 | A call, when calm | 8 ms: two round trips and two flushes | Typical: 62 ms | | Slowest 1%: 801 ms | | Computing 3.0, of which the replicator 0.65; the tunnel 1.3; idle 2.9. A round trip took 9 ms | Probably a slower machine: one had 3 cores stolen, until it had shed its players |
-| A call, in the faults | 160 ms more at the loss, and the reboot's own 3 s | Typical: 126 ms | | Slowest 2%: missed | | Computing 3.3; the tunnel 1.3; idle 2.7. The fullest had 6,200 players | A fault: nearly all waited for [the reboot](../decisions/a-reboot-beside-a-lost-zone.md) |
+| A call, in the faults | 160 ms more at the loss, and the reboot's own 3 s | Typical: 126 ms | | Slowest 2%: missed | | Computing 3.3; the tunnel 1.3; idle 2.7. The fullest had 6,200 players | A fault: the longest waited for [the reboot](../decisions/a-reboot-beside-a-lost-zone.md) |
 
 **The nodes mostly had cores to spare, and two single threads did not:** the tunnel's, which is the test machines' own, and the replicator's. The players' machines were nearly full too, so some of each wait is theirs.
 
@@ -66,8 +66,9 @@ That is about 850 players for each core that the nodes used. One call in the sec
 
 ## What stands in the way
 
-- **The reboot** has nearly all the misses, and cannot take 2 s with three voters. It could take about 7, where it takes 23.
+- **The reboot** has the longest waits, and cannot take 2 s with three voters. But its copies are seated in about 7 s, and its players wait up to 23.
 - **The zone's loss itself holds some players for 6 s.** Ten thousand must make a TLS connection and resume on eight nodes whose tunnels are three quarters full. It was not profiled.
 - **A node's cost hardly follows its calls.** At a quarter of the pace it took 33 cores for 35. Ticks, matches and writes to watchers make up the rest.
 - **A match takes 650 ms to make here,** and about 25 on one quiet machine. It is some twenty hops in a row, each behind a queue.
+- In the third night a returning node, whose primary was the starved one, logged that 123 of its copies had stopped and might need `--accept-loss`. They went on by themselves, so the advice was wrong. It is not mended.
 - Watchers are slowed to 500 ms in the rollout, on nodes with three idle cores.
