@@ -29,6 +29,10 @@ impl Pressure {
         Self::from_percent((100.0 * (awake_share - least) / (most - least)) as u64)
     }
 
+    pub fn is_full(self) -> bool {
+        self.percent == 100
+    }
+
     /// From 0 to 100.
     pub fn percent(self) -> u64 {
         self.percent.into()

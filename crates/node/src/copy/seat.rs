@@ -225,6 +225,12 @@ impl WorldCopy {
             && !self.fence.has_ended()
     }
 
+    /// Whether it has a state, and its executor is keeping up with what it is given.
+    pub(crate) fn has_run_its_log(&self, tuning: &Tuning, now: Moment) -> bool {
+        let behind_since = self.delivery.behind_since();
+        self.delivery.is_running() && behind_since.is_none_or(|it| now < it + tuning.executor_lag)
+    }
+
     pub(crate) fn nominate(&mut self) {
         self.is_nominated = true;
     }

@@ -10,7 +10,8 @@
 //! *gathers* the players from the other voters, which then need no views, and can go on [standby](crate::commit::standby).
 //!
 //! Whatever goes wrong with those rules, the node that has a player bounds what they cost: one who has moved stays for
-//! `Tuning::least_stay`. Only a copy that has just started is given players sooner, once for each process.
+//! `Tuning::least_stay`. Players go sooner only to a copy that is nearly empty, or from a node that gives way because
+//! it [stutters](crate::host::stutter).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use reprise_actor::{Invitation, Invited, Response, ToGateway};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{BootId, Moment, NodeId};
+use reprise_types::{Moment, NodeId};
 
 use crate::commit::apply_lag::is_behind;
 use crate::commit::delivery::Delivery;
@@ -47,13 +48,14 @@ const GATHERING_PAUSE: Duration = Duration::from_secs(10);
 const GATHERED_SLACK_DIVISOR: usize = 4;
 /// A copy whose node's network has been full for this long says that it is slow. One squeeze is over sooner.
 const FULL_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a copy that has just started has to get its share, from its first invitation.
+/// A copy that has under one in this many of a peer's players is nearly empty, and then has so long to get its share.
+const EMPTY_DIVISOR: usize = 4;
 const FILLING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Spread {
-    /// For each peer that has invited some, its process and when that first did.
-    inviters: BTreeMap<NodeId, (Option<BootId>, Moment)>,
+    /// When each peer last invited some while it was nearly empty.
+    empty_at: BTreeMap<NodeId, Moment>,
     slow_until: BTreeMap<NodeId, Moment>,
     is_gateway_slow: bool,
     /// Since when the node's network has had no room for newcomers.
@@ -87,18 +89,19 @@ impl Spread {
         delivery: &Delivery,
         context: &mut Context<'_>,
     ) {
-        let (boot, now) = (context.host.peers.boot(to), context.now());
-        let first = self.inviters.entry(to).or_insert((boot, now));
-        if first.0 != boot {
-            *first = (boot, now);
+        let (theirs, now) = (players_at(to, delivery, context), context.now());
+        self.empty_at.retain(|_, at| now < *at + FILLING_TIME);
+        if theirs * EMPTY_DIVISOR < invitation.out_of {
+            self.empty_at.insert(to, now);
         }
-        let is_filling = now < first.1 + FILLING_TIME
+        let is_filling = self.empty_at.contains_key(&to)
             && players(delivery) > most_gathered(primary.or(Some(to)), context)
-            && players_at(to, delivery, context) < invitation.out_of;
+            && theirs < invitation.out_of;
+        let must_stay = !is_filling && !gives_way(context);
         let invited = Arc::new(Invited {
             to,
             invitation,
-            least_stay: context.tuning().least_stay * u32::from(!is_filling),
+            least_stay: context.tuning().least_stay * u32::from(must_stay),
             left: invitation.players.into(),
         });
         let news = || ToGateway::Invited(invited.clone());
@@ -126,13 +129,14 @@ impl Spread {
         let stays_full = self.full_since.is_some_and(|it| now >= it + FULL_PATIENCE);
         let own = players_at(context.config().node, delivery, context);
         let is_slow = std::mem::take(&mut self.is_gateway_slow)
+            || gives_way(context)
             || stays_full && own > tuning.spare_players
             || is_behind(delivery, Response::SeekReliefForExecutor, context);
         if is_slow {
             self.recovered_at = Some(now + round * RECOVERY_ROUNDS);
         }
         if self.recovered_at.is_some_and(|at| now < at) {
-            self.slow_until.clear();
+            (self.slow_until).retain(|&peer, _| context.host.peers.is_outpaced(peer));
         }
         self.prompt_since =
             (is_serving && !is_slow && has_room).then(|| self.prompt_since.unwrap_or(now));
@@ -154,14 +158,17 @@ impl Spread {
         }
         let most = most_gathered(primary, context);
         let is_gathered = total <= most + most / GATHERED_SLACK_DIVISOR;
-        if total <= most && primary == Some(context.config().node) {
+        // The players of a node that stutters are worse off than they would be here, whatever their moves cost.
+        let plan = self.plan(own, is_gathered, delivery, context);
+        let is_rescue = plan.is_some_and(|(peer, _)| context.host.peers.is_outpaced(peer));
+        if total <= most && primary == Some(context.config().node) && !is_rescue {
             if context.has_come(since + round * PROMPT_ROUNDS) {
                 self.gathering.advance(delivery, context);
             }
-        } else if let Some((peer, invitation)) = self.plan(own, is_gathered, delivery, context)
+        } else if let Some((peer, invitation)) = plan
             && context.has_come(since + round * PROMPT_ROUNDS)
             && self.begin_round(context)
-            && spacing.is_zero()
+            && (is_rescue || !context.host.peers.is_network_full())
             && !planted("invite-no-one")
         {
             reached("node: a copy invites a peer's players");
@@ -232,6 +239,12 @@ impl Gathering {
             context.send(peer, Message::Invite(Invitation { players, out_of }));
         }
     }
+}
+
+/// Whether this node stutters, and another of the world's voters does not.
+fn gives_way(context: &Context<'_>) -> bool {
+    let is_steady = |it| context.host.peers.is_steady(it);
+    context.host.stutter.is_outpaced() && context.other_voters().any(is_steady)
 }
 
 /// The most players that the world may have for its primary to gather them.

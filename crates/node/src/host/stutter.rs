@@ -13,7 +13,9 @@ const BAD_SHARE: u32 = 4;
 const BAD_WINDOWS: u32 = 3;
 /// It stays unfit for this long, since giving up its worlds may be all that has cured it.
 const UNFIT_FOR: Duration = Duration::from_secs(10);
-/// No peer gives way to it for this long, so that load which follows the primary does not go round and round.
+/// No peer gives way to it for as long. That grows by this factor with each relapse, up to the second, so that load
+/// which follows the primary does not go round and round.
+const RELAPSE_FACTOR: u32 = 4;
 const SUSPECT_FOR: Duration = Duration::from_secs(120);
 /// The process is late while its pings leave this late, on average over about so many. None counts for more than the third.
 const LATENESS: Duration = Duration::from_millis(4);
@@ -30,6 +32,8 @@ pub(crate) struct Stutter {
     lost: Duration,
     bad_windows: u32,
     stuttered_at: Option<Moment>,
+    /// How long it is suspect for after that.
+    suspicion: Duration,
     is_outpaced: bool,
     outpaced_at: Option<Moment>,
 }
@@ -59,11 +63,22 @@ impl Stutter {
             };
             self.window_began = Some(now);
             if self.bad_windows >= BAD_WINDOWS {
-                self.stuttered_at = Some(now);
+                self.on_stutter(now);
             }
         }
-        self.is_outpaced = self.has_stuttered_within(UNFIT_FOR, now) && has_steady_peer();
+        // Each change of mind wakes every copy, here and on its peers. So it holds for as long as the stutter does.
+        self.is_outpaced =
+            self.has_stuttered_within(UNFIT_FOR, now) && (self.is_outpaced || has_steady_peer());
         self.outpaced_at = self.is_outpaced.then_some(now).or(self.outpaced_at);
+    }
+
+    fn on_stutter(&mut self, now: Moment) {
+        if !self.has_stuttered_within(self.suspicion + SUSPECT_FOR, now) {
+            self.suspicion = UNFIT_FOR;
+        } else if !self.has_stuttered_within(UNFIT_FOR, now) {
+            self.suspicion = (self.suspicion * RELAPSE_FACTOR).min(SUSPECT_FOR);
+        }
+        self.stuttered_at = Some(now);
     }
 
     /// Whether it has been held up again and again in the last moments, so that it should do less.
@@ -89,7 +104,7 @@ impl Stutter {
     }
 
     pub(crate) fn is_steady(&self, now: Moment) -> bool {
-        self.bad_windows == 0 && !self.has_stuttered_within(SUSPECT_FOR, now)
+        self.bad_windows == 0 && !self.has_stuttered_within(self.suspicion, now)
     }
 
     fn has_stuttered_within(&self, span: Duration, now: Moment) -> bool {
@@ -119,12 +134,21 @@ mod tests {
     #[test]
     fn a_process_that_keeps_stopping_gives_way_and_is_slow_to_be_trusted_again() {
         let mut process = Process::default();
-        assert!(process.run(70, 30, true));
-        assert!(process.run(100, 0, true));
-        assert!(!process.run(1000, 0, true));
-        assert!(!process.0.is_steady(process.1));
-        process.run(6000, 0, true);
-        assert!(process.0.is_steady(process.1));
+        for (suspect_s, calm_s) in [(10, 0), (40, 0), (120, 0), (120, 130), (10, 0)] {
+            assert!(process.run(90, 30, true));
+            assert!(process.run(100, 0, true));
+            process.run((suspect_s - 4) * 50, 0, true);
+            assert!(!process.0.is_steady(process.1));
+            assert!(!process.run((3 + calm_s) * 50, 0, true));
+            assert!(process.0.is_steady(process.1));
+        }
+    }
+
+    #[test]
+    fn a_process_that_has_given_way_keeps_to_it_while_its_peers_waver() {
+        let mut process = Process::default();
+        assert!(process.run(70, 30, true) && process.run(1000, 30, false));
+        assert!(!process.run(1000, 0, false));
     }
 
     #[test]

@@ -48,6 +48,10 @@ pub(super) struct Congestion {
     /// For how many periods in a row there has been a queue, and when there last was one that lasted.
     queued_periods: u32,
     overflowed_at: Option<Moment>,
+    /// Whether another had lasted shortly before that. One may be chance, and is not remembered.
+    has_overflowed_twice: bool,
+    /// Whether a queue or a loss has had a part in the present spacing.
+    pub(super) is_networks: bool,
     losing_since: Option<Moment>,
     /// Whether the queue is so long that packets are about to be dropped, and a period is too long to wait.
     is_braking: bool,
@@ -105,6 +109,21 @@ impl Limit {
     }
 }
 
+/// The queue that is this node's own, given each link's and whether its peer says that it stutters.
+///
+/// Such a peer is slow to answer anyone. If that leaves a single witness, its queue is as likely that peer's.
+pub(super) fn own_queue(mut links: Vec<(Duration, bool)>, is_losing: bool) -> Duration {
+    let count = links.len();
+    links.retain(|&(_, stutters)| !stutters || is_losing);
+    if links.len() < count.min(2) {
+        return Duration::ZERO;
+    }
+    // Of a hundred links, one is nearly always lucky.
+    links.sort_unstable();
+    let place = links.len().saturating_sub(1) / 4;
+    links.get(place).map_or(Duration::ZERO, |it| it.0)
+}
+
 impl Congestion {
     /// Nearly every link has a queue of at least this. Returns the time to leave between writes, if that has changed.
     pub(super) fn review(
@@ -125,6 +144,9 @@ impl Congestion {
         let load = Load { is_losing, ..load };
         self.is_braking = load.writes.is_some() && queue > tuning.lag_for(Response::HoldWrites);
         self.advance(queue, load, tuning, now);
+        let is_queueing = self.queued_periods > 0;
+        self.is_networks =
+            !self.spacing.is_zero() && (self.is_networks || is_queueing || is_losing);
         Some(self.applied()).filter(|&it| it != before)
     }
 
@@ -162,7 +184,12 @@ impl Congestion {
         let lag = (is_queueing || is_strained).then_some(queue * u32::from(is_queueing));
         let last_lag = std::mem::replace(&mut self.last_lag, lag);
         self.queued_periods = (self.queued_periods.saturating_add(1)) * u32::from(is_queueing);
-        if self.queued_periods >= LASTING_QUEUE_PERIODS {
+        let has_overflowed = (self.overflowed_at).is_some_and(|at| now < at + LIMIT_MEMORY.1);
+        if self.queued_periods == LASTING_QUEUE_PERIODS {
+            self.has_overflowed_twice = has_overflowed;
+        }
+        let is_overflowing = self.queued_periods >= LASTING_QUEUE_PERIODS;
+        if is_overflowing {
             self.overflowed_at = Some(now);
         }
         let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
@@ -172,10 +199,10 @@ impl Congestion {
             None => self.settle(step, now),
         };
         // A strain cannot keep up what a queue has called for.
-        let is_networks = is_queueing || lag.is_none();
-        let longest = match self.overflowed_at {
-            Some(at) if is_networks && now < at + LIMIT_MEMORY.1 => MAX_WRITE_SPACING,
-            _ => (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing - step),
+        let is_remembered = has_overflowed && self.has_overflowed_twice;
+        let longest = match is_overflowing || is_remembered && (is_queueing || lag.is_none()) {
+            true => MAX_WRITE_SPACING,
+            false => (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing - step),
         };
         self.spacing = wanted.min(longest);
         self.limit = self.limit.filter(|_| load.writes.is_some());
@@ -393,6 +420,26 @@ mod tests {
                 "{longest:?} {last:?}"
             );
         }
+    }
+
+    #[test]
+    fn one_long_pause_of_its_peers_shuts_newcomers_out_only_briefly() {
+        let (longest, _) = play_late(Duration::ZERO, |turn| match turn {
+            500..550 => (300, false),
+            _ => (100 * u32::from(turn % 50 < 14), false),
+        });
+        assert!(longest <= Tuning::default().lag_for(Response::RefuseNewcomersForSpacing));
+    }
+
+    #[test]
+    fn a_peer_that_stutters_is_no_witness_of_a_queue() {
+        let (short, long) = (Duration::from_millis(50), Duration::from_millis(300));
+        let (sound, stuttering) = ((short, false), (long, true));
+        assert_eq!(own_queue(vec![sound], false), short);
+        assert_eq!(own_queue(vec![stuttering], false), Duration::ZERO);
+        assert_eq!(own_queue(vec![stuttering, sound], false), Duration::ZERO);
+        assert_eq!(own_queue(vec![stuttering, sound], true), short);
+        assert_eq!(own_queue(vec![stuttering, sound, sound], false), short);
     }
 
     #[test]

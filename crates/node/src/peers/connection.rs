@@ -3,7 +3,6 @@
 use reprise_types::{Moment, NodeId};
 
 use super::Peers;
-use super::message::Health;
 
 impl Peers {
     pub(crate) fn on_closed(&mut self, peer: NodeId) {
@@ -40,10 +39,12 @@ impl Peers {
 
     /// Whether a peer can flush a vote. One that only stutters would rather not lead, and is as good a voter as any.
     pub(crate) fn can_vote(&self, peer: NodeId) -> bool {
-        let only_stutters = |it: &Health| !it.is_steady && !it.is_disk_failing && !it.is_disk_full;
-        self.is_willing_to_lead(peer)
-            || self.is_up(peer)
-                && (self.links.get(&peer)).is_some_and(|it| only_stutters(&it.health))
+        self.is_willing_to_lead(peer) || self.is_outpaced(peer)
+    }
+
+    /// Whether a peer gives way because it stutters.
+    pub(crate) fn is_outpaced(&self, peer: NodeId) -> bool {
+        self.is_up(peer) && self.links[&peer].health.is_outpaced()
     }
 
     /// Whether a message is taking long to come, so that an answer may be that one or be waiting behind it.

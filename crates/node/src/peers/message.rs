@@ -187,6 +187,13 @@ pub(crate) struct Health {
     pub predecessor: Option<Predecessor>,
 }
 
+impl Health {
+    /// Whether it would rather not lead, and that is for a stutter and not for its disk.
+    pub(super) fn is_outpaced(&self) -> bool {
+        !self.willing_to_lead && !self.is_steady && !self.is_disk_failing && !self.is_disk_full
+    }
+}
+
 /// A revision that every listed node has told the sender that it can run.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct FleetRevision {

@@ -87,16 +87,18 @@ impl Peers {
             let unanswered = link.lag.unanswered_for(now) * u32::from(counts_silence);
             (link.lag.round_trip).queue(unanswered.saturating_sub(tuning.ping_interval))
         };
-        // Of a hundred links, one is nearly always lucky.
-        let mut queues = Vec::from_iter(up().map(queue));
-        queues.sort_unstable();
-        let place = queues.len().saturating_sub(1) / 4;
-        let queue = queues.get(place).copied().unwrap_or_default();
+        let links = up().map(|it| (queue(it), it.health.is_outpaced()));
+        let queue = super::congestion::own_queue(links.collect(), load.is_losing);
         self.congestion.review(queue, load, tuning, now)
     }
 
     /// The least time between two writes to a watcher that this node can bear. It is zero unless the node is full.
     pub(crate) fn write_spacing(&self) -> Duration {
         self.congestion.spacing()
+    }
+
+    /// Whether writes are spaced for the network's sake, and not only for the processors'.
+    pub(crate) fn is_network_full(&self) -> bool {
+        self.congestion.is_networks
     }
 }

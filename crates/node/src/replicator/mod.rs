@@ -395,7 +395,7 @@ impl Replicator {
         let health = Health {
             flush_time: self.shard.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_caught_up,
+            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_loaded,
             is_batching: self.shard.activity.is_batching(),
             is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,

@@ -12,8 +12,9 @@ use crate::replicator::Replicator;
 
 #[derive(Default)]
 pub(super) struct Reporter {
-    /// Whether nearly all of the copies served at the last report. Until then no busy peer gives way to this node.
-    pub(super) has_caught_up: bool,
+    /// Whether nearly all of the copies had their states at the last report. Until then no busy peer gives way to this
+    /// node. Those that only wait for their primaries do not count, since that peer may be what holds them up.
+    pub(super) has_loaded: bool,
     /// The worlds that the controller takes this node to lead in their sleep.
     asleep: BTreeSet<WorldId>,
     /// Where the pass over all copies has got to. It makes up for reports that were lost.
@@ -44,14 +45,17 @@ impl Replicator {
             reporter.passed = world;
         }
 
-        let mut behind = 0;
+        let (mut behind, mut loading) = (0, 0);
         self.active.retain(|&world| {
             let was_told = reporter.asleep.remove(&world);
             let Some(copy) = self.copies.get_mut(&world) else {
                 report.ended.extend(was_told.then_some(world));
                 return false;
             };
-            behind += usize::from(copy.is_catching_up(&config.tuning, now));
+            if copy.is_catching_up(&config.tuning, now) {
+                behind += 1;
+                loading += usize::from(!copy.has_run_its_log(&config.tuning, now));
+            }
             report.stalls.extend(copy.stall().map(|it| (world, it)));
             let listed = || directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
             let weight = copy.weigh(listed, &self.host.peers, now);
@@ -67,10 +71,10 @@ impl Replicator {
             }
             !copy.sleeps_soundly()
         });
-        reporter.has_caught_up = behind <= MAX_COPIES_BEHIND;
+        reporter.has_loaded = loading <= MAX_COPIES_BEHIND;
         let has_steady_peer = self.host.peers.are_half_steady();
         report.is_struggling =
-            !reporter.has_caught_up || self.host.stutter.is_struggling(has_steady_peer, now);
+            behind > MAX_COPIES_BEHIND || self.host.stutter.is_struggling(has_steady_peer, now);
         report
     }
 }
