@@ -29,6 +29,7 @@ impl Pressure {
         Self::from_percent((100.0 * (awake_share - least) / (most - least)) as u64)
     }
 
+    /// Whether its cores, or one of its parts, have next to no time left.
     pub fn is_full(self) -> bool {
         self.percent == 100
     }

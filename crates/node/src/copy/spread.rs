@@ -172,6 +172,9 @@ impl Spread {
             && !planted("invite-no-one")
         {
             reached("node: a copy invites a peer's players");
+            if is_rescue {
+                reached("node: a copy invites the players of a node that stutters");
+            }
             context.send(peer, Message::Invite(invitation));
         }
     }

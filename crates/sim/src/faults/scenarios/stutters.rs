@@ -29,6 +29,24 @@ impl Simulation {
         self.finish()
     }
 
+    /// Each replica has had one bad spell, as after a reboot. They still take the lead, and the gathered players.
+    pub(super) fn voters_stutter_in_turn(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.batching_worlds, tuning.least_stay) = (0, ms(60_000));
+        let world = self.play()?;
+        self.run_for(ms(2000))?;
+        let [primary, replicas @ ..] = self.cast(world);
+        self.stutter_for(&replicas, 5)?;
+        self.run_for(ms(8000))?;
+        self.stutter_for(&[primary], 10)?;
+        require!(
+            Promise::Progress,
+            self.cast(world)[0] != primary,
+            "a primary that stutters keeps the lead from voters that have recovered"
+        );
+        self.finish()
+    }
+
     /// The cluster is busy, so there is no election. Its watchers are written to less often.
     pub(super) fn most_nodes_stutter(&mut self) -> Checked {
         let tuning = &mut self.settings.tuning;
