@@ -17,6 +17,9 @@ use crate::host::context::Context;
 use crate::host::requests::{DirectoryNews, HostRequest};
 use crate::limits::MAX_WAITING_READS;
 
+/// A copy that is catching up comes to repeat its question only once in so many of the usual waits.
+const SLOWEST_CATCH_UP_RETRIES: u32 = 8;
+
 enum Reader {
     Gateway(Ticket),
     /// Another part of the copy, with what it wants of the executor.
@@ -170,7 +173,20 @@ impl Reads {
             self.asking.reset();
             self.unanswered_since = None;
         }
-        if !self.asking.fire(context.tuning().peer_retry, context) {
+        // All of a node's copies catch up at once, and their repeats would keep a busy primary from answering any.
+        let retry = context.tuning().peer_retry;
+        let wait = match self
+            .waiting
+            .iter()
+            .all(|it| matches!(it.1, Reader::Service))
+        {
+            true => self
+                .asking
+                .backoff(retry)
+                .min(retry * SLOWEST_CATCH_UP_RETRIES),
+            false => retry,
+        };
+        if !self.asking.fire(wait, context) {
             return;
         }
         if (self.unanswered_since).is_some_and(|since| context.now() < since + group.lag(context)) {
