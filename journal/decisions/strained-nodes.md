@@ -120,3 +120,9 @@ The fleet's, the surge's and the failover's figures are from before the rules fo
 - **`surge --lose-zone` misses.** Its one run, of the last build with assertions, was stopped over two minutes after the nodes were added, before everyone was in. It left no figures, and the cause was not found.
 - **A player who crosses needs a pass,** as above.
 - `far-players` is unchanged, at 4.4 round trips and a freeze of 118 ms. Ending the freeze takes [a handover at the attachment's position](moves-and-entering.md#what-was-set-aside).
+
+## A second reading
+
+A third night of 30,000 had 726,000 misses, most of them from one node whose host took half its time. [One slow node](slow-nodes.md) has the causes, and which of the rules above it changed.
+LIVE-20 had been weakened for nodes that return without a restart, and for those whose processors are full. It is as it was.
+The rules for matches and for newcomers' waits were read, and nothing was found. The clients' longer wait was not tried again.
