@@ -22,11 +22,11 @@ The last column is inferred: the logs do not say whether a node was steady.
 | A node that has given way keeps to it while it stutters | Each change of mind woke every copy, on it and on its peers |
 | Such a node says that it is slow, in each world that has a steady voter. Its players go even if they have lately moved, and to a node whose writes are spaced by up to 200 ms | The same half of the peers. A sixty-fourth of a world moves in a round |
 | A peer that gives way is no witness of a queue, and one witness beside it is not enough, unless packets are lost too | |
-| One lasting queue spaces writes beyond 200 ms only while it lasts. It takes a second within 40 s to be remembered | |
 | Lateness slows watchers only under full pressure. A quiet machine with half its cores idle had given them a p99 of 230 ms | |
 | A copy that is catching up repeats its question after 40, 80, 160 and then 320 ms | Each repeat cost the primary a review and a round of heartbeats, for each of 900 worlds |
 | A copy with under a quarter of a peer's players gets its share at once, and only a full network keeps it from inviting. This restores LIVE-20 | Small worlds that are gathered are left out. It must have been emptied to qualify again |
 
+Remembering a lasting queue only at its second time was tried, and taken out. In the model of a link of 3,000 packets a second it raised the usual queue from under 20 ms to 28.
 Handing over to any willing voter, as before, was not restored, since that was the storm of 174,000 elections. A flag in pings for "stutters now" would be plainer than two flags read together, but it would change their format.
 
 ## What it gains

@@ -48,8 +48,6 @@ pub(super) struct Congestion {
     /// For how many periods in a row there has been a queue, and when there last was one that lasted.
     queued_periods: u32,
     overflowed_at: Option<Moment>,
-    /// Whether another had lasted shortly before that. One may be chance, and is not remembered.
-    has_overflowed_twice: bool,
     /// Whether a queue or a loss has had a part in the present spacing.
     pub(super) is_networks: bool,
     losing_since: Option<Moment>,
@@ -184,12 +182,7 @@ impl Congestion {
         let lag = (is_queueing || is_strained).then_some(queue * u32::from(is_queueing));
         let last_lag = std::mem::replace(&mut self.last_lag, lag);
         self.queued_periods = (self.queued_periods.saturating_add(1)) * u32::from(is_queueing);
-        let has_overflowed = (self.overflowed_at).is_some_and(|at| now < at + LIMIT_MEMORY.1);
-        if self.queued_periods == LASTING_QUEUE_PERIODS {
-            self.has_overflowed_twice = has_overflowed;
-        }
-        let is_overflowing = self.queued_periods >= LASTING_QUEUE_PERIODS;
-        if is_overflowing {
+        if self.queued_periods >= LASTING_QUEUE_PERIODS {
             self.overflowed_at = Some(now);
         }
         let periods = (SPACING_DECAY_TIME.as_micros() / period.as_micros()).max(1);
@@ -199,10 +192,10 @@ impl Congestion {
             None => self.settle(step, now),
         };
         // A strain cannot keep up what a queue has called for.
-        let is_remembered = has_overflowed && self.has_overflowed_twice;
-        let longest = match is_overflowing || is_remembered && (is_queueing || lag.is_none()) {
-            true => MAX_WRITE_SPACING,
-            false => (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing - step),
+        let is_networks = is_queueing || lag.is_none();
+        let longest = match self.overflowed_at {
+            Some(at) if is_networks && now < at + LIMIT_MEMORY.1 => MAX_WRITE_SPACING,
+            _ => (tuning.lag_for(Response::RefuseNewcomersForSpacing)).max(self.spacing - step),
         };
         self.spacing = wanted.min(longest);
         self.limit = self.limit.filter(|_| load.writes.is_some());
@@ -420,15 +413,6 @@ mod tests {
                 "{longest:?} {last:?}"
             );
         }
-    }
-
-    #[test]
-    fn one_long_pause_of_its_peers_shuts_newcomers_out_only_briefly() {
-        let (longest, _) = play_late(Duration::ZERO, |turn| match turn {
-            500..550 => (300, false),
-            _ => (100 * u32::from(turn % 50 < 14), false),
-        });
-        assert!(longest <= Tuning::default().lag_for(Response::RefuseNewcomersForSpacing));
     }
 
     #[test]
