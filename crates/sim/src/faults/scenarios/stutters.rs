@@ -44,6 +44,8 @@ impl Simulation {
             self.cast(world)[0] != primary,
             "a primary that stutters keeps the lead from voters that have recovered"
         );
+        // Those who have moved are gathered again only after their stay.
+        self.run_for(self.settings.tuning.least_stay)?;
         self.finish()
     }
 
