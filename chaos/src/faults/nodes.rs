@@ -31,7 +31,7 @@ const FREQUENT_SNAPSHOTS: [(&str, &str); 2] = [
 /// few players are divided among threads, paced and made prompt again, as thousands would be. The last is the default.
 const VIEW_WORK_US: [&str; 5] = ["20", "500", "3000", "15000", "500000"];
 /// And the next of these numbers of the replicator's workers, which take a thread each however little they have to do.
-const REPLICATOR_WORKERS: [&str; 4] = ["7", "1", "4", "2"];
+const REPLICATOR_WORKERS: [&str; 6] = ["7", "0", "1", "4", "0", "2"];
 
 pub(crate) struct Nodes {
     pub(super) recorder: Recorder,

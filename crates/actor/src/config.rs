@@ -85,6 +85,11 @@ pub struct Tuning {
     /// Whether steady worlds replicate by the express path. Without it, a node still understands peers that use it.
     pub uses_express_path: bool,
     /// How many workers share the turns of the replicator's steady worlds. A shell may run them at the same time.
+    ///
+    /// There are none by default. They could take three quarters of its work off the replicator's thread, but no run has
+    /// yet been bound by that thread. Sharing cost a third more processor time, and a poll waits for any worker that has
+    /// lost its core. Set one for every two cores if that thread is full while others idle, on a host that steals no
+    /// time. See `journal/decisions/replicator-for-each-shard.md`.
     pub replicator_workers: u8,
     /// They get a thread for each so many events that wait for them. Fewer take less time than waking one does.
     pub events_per_thread: usize,
@@ -258,7 +263,7 @@ impl Default for Tuning {
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
             uses_express_path: true,
-            replicator_workers: 1,
+            replicator_workers: 0,
             events_per_thread: 32,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),

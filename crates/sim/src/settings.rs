@@ -210,12 +210,15 @@ impl Settings {
             tuning: Tuning {
                 uses_express_path: self.tuning.uses_express_path != (self.odd_node == Some(node)),
                 // Nodes of one cluster differ in it, and a seed's draws stay as they are.
-                replicator_workers: 1 + ((self.segment_bytes + node.0) % 4) as u8,
+                replicator_workers: WORKERS[(self.segment_bytes + node.0) as usize % WORKERS.len()],
                 ..self.tuning.clone()
             },
         }
     }
 }
+
+/// The replicator's. Half of the nodes have none, as is usual.
+const WORKERS: [u8; 6] = [0, 1, 0, 2, 0, 4];
 
 /// A run does not last for the usual minute.
 const LEAST_STAY: Duration = Duration::from_secs(2);

@@ -47,15 +47,6 @@ const FEW_GATEWAYS: usize = 4;
 /// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
 const MANY_GATEWAYS: usize = 8;
 
-/// The replicator has a worker for every so many cores, up to so many, unless the operator chooses.
-const CORES_PER_WORKER: usize = 2;
-const MANY_WORKERS: usize = 8;
-
-fn usual_workers() -> u8 {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    (cores / CORES_PER_WORKER).clamp(1, MANY_WORKERS) as u8
-}
-
 pub(crate) const MAX_OUTAGE_VARIABLE: &str = "REPRISE_MAX_OUTAGE_HOURS";
 
 #[derive(clap::Args)]
@@ -162,8 +153,9 @@ struct Node {
     /// Replicate every entry by Raft's own messages, which takes more processor time. Nodes may differ in this
     #[arg(long, env = "REPRISE_NO_EXPRESS_PATH")]
     no_express_path: bool,
-    /// The most threads that replicate worlds at the same time [default: one for every two cores, up to 8]
-    #[arg(long, env = "REPRISE_REPLICATOR_WORKERS", value_parser = clap::value_parser!(u8).range(1..=64))]
+    /// Share the replication of played worlds among this many threads. It costs processor time, so set it only if the
+    /// replicator's thread is full while other cores idle. Nodes may differ in this [default: 0, for no sharing]
+    #[arg(long, env = "REPRISE_REPLICATOR_WORKERS", value_parser = clap::value_parser!(u8).range(..=64))]
     replicator_workers: Option<u8>,
     /// How many waiting events are worth another of those threads. With 1 they are used whatever the load
     #[arg(long, hide = true, env = "REPRISE_EVENTS_PER_THREAD", value_parser = clap::value_parser!(u16).range(1..))]
@@ -463,7 +455,7 @@ impl Node {
                 .map_or(usual.gathered_players, usize::from),
             batching_worlds: self.batching_worlds.unwrap_or(usual.batching_worlds),
             uses_express_path: !self.no_express_path,
-            replicator_workers: self.replicator_workers.unwrap_or_else(usual_workers),
+            replicator_workers: self.replicator_workers.unwrap_or(usual.replicator_workers),
             events_per_thread: self
                 .events_per_thread
                 .map_or(usual.events_per_thread, usize::from),

@@ -4,7 +4,7 @@
 //! and makes sure of that by ownership: a row that has been used *holds its copy*, and gives it up only by folding.
 //! A row is void once its copy has been changed, so one that was lent for a change is made afresh before its next use.
 //!
-//! The copies are divided into one [`Partition`] for each [worker](super::workers).
+//! The copies are divided into one [`Partition`] for each [worker](super::workers), or are all in one.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;

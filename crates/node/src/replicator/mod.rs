@@ -251,7 +251,7 @@ impl Replicator {
         (recovered.lost.iter()).for_each(|&disk| process.lost_disks.note(disk));
         let lost = recovered.lost.iter().copied().collect();
         let peers = Peers::new(process.clone(), lost, now.steady);
-        let workers = usize::from(process.config.tuning.replicator_workers.max(1));
+        let workers = usize::from(process.config.tuning.replicator_workers);
         let mut shard = ShardState::new(random, now.steady);
         Self {
             workers: Workers::new(workers, &mut shard),
@@ -279,7 +279,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             active: BTreeSet::new(),
-            copies: Copies::new(workers),
+            copies: Copies::new(workers.max(1)),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
             queue: Default::default(),

@@ -1,4 +1,5 @@
 //! The workers, which take the routine events and turns of steady, played worlds, several at the same time.
+//! A node has none unless its [tuning](reprise_actor::Tuning::replicator_workers) asks for them.
 //!
 //! Such an event is posted as [`Mail`] to its world's worker. Once in a poll the replicator *forks*: each worker opens
 //! its mail and gives its copies their turns, while all share a view of the node that none can change. It then *joins*
@@ -83,7 +84,7 @@ impl Workers {
     }
 
     pub(super) fn set_has(&mut self, world: WorldId, has: bool) {
-        match has {
+        match has && !self.all.is_empty() {
             true => self.worlds.insert(world),
             false => self.worlds.remove(&world),
         };
