@@ -1,6 +1,7 @@
 # Workers for the replicator
 
 [The crate's page](../../crates/node/README.md) says what they are. This follows [the split of the host](splitting-the-host.md) and [the express path](express-path.md), and replaces a design of a whole replicator for each shard.
+**They are off by default,** for the reasons in [a second reading](#a-second-reading).
 
 ## The problem
 
@@ -59,7 +60,7 @@ Reviews of steady worlds do go, since they are a sixth of the time.
 So the workers open their mail before any event but a frame, a flush, an ordinary ping, or a message for a world that has none. `Copies` asserts that no copy with mail is changed.
 Opening it before every other event would be simpler, but pings and jobs' results would then cut most batches into pieces too small to share.
 
-**One worker takes the same path as eight.** So there is one behaviour to test, and small nodes test it.
+**One worker takes the same path as eight.** So there is one behaviour to test, beside that of a node with none.
 
 **The replicator never waits for a thread to wake.** It offers the work, begins on it, and waits only for threads that have begun. A scoped pool such as `rayon`'s waits for every task that it spawned, which on a full machine is a wait for the scheduler.
 That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is woken for each 32 events, so a quiet node, or one busy world, wakes none.
@@ -96,7 +97,7 @@ So we were wrong that this thread is what holds a node of six cores back, and **
 
 ## How it was tested
 
-Each simulated node has one to four workers, and those of one cluster differ. In the fault test each start of a node takes the next of 7, 1, 4 and 2, with a thread for each however little it has to do.
+Half of the simulated nodes have one, two or four workers, and those of one cluster differ. In the fault test each start of a node takes the next of 7, 0, 1, 4, 0 and 2, with a thread for each however little it has to do.
 
 | Planted bug | Caught by | Seeds |
 |---|---|---|
@@ -113,4 +114,4 @@ Five planted bugs of the express path were tried again, and each was caught with
 - **Gateways fill first.** A node of six or eight cores has four, and their threads also run the small worlds, which is two thirds of all its work.
 - **What happens to a whole node is still reviewed on one thread.** When a peer is lost, every played world has its next review there.
 - **The replicator's cost for each action was not cut,** nor the log's. At 56 and 15 µs they are a sixth of a node's work, and the profile is still flat: the largest parts are `Group::advance`, `Intake::submit` and `SystemInputs::propose`, at about 6 µs each.
-- **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. Hence no more than one for every two cores.
+- **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. So set no more than one for every two cores.
