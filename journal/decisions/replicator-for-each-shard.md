@@ -115,3 +115,33 @@ Five planted bugs of the express path were tried again, and each was caught with
 - **What happens to a whole node is still reviewed on one thread.** When a peer is lost, every played world has its next review there.
 - **The replicator's cost for each action was not cut,** nor the log's. At 56 and 15 µs they are a sixth of a node's work, and the profile is still flat: the largest parts are `Group::advance`, `Intake::submit` and `SystemInputs::propose`, at about 6 µs each.
 - **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. So set no more than one for every two cores.
+
+## A second reading
+
+**They are now off by default, since no measurement shows a gain.** One worker would not be off: it still puts events off and keeps requests. So `--replicator-workers 0` gives every event to its copy at once, as before, and is the default.
+
+One more search for a gain used one binary, without LTO, on a quiet 32-core EPYC virtual machine, in turn. No answer was wrong.
+
+| `transfer --in-flight 2560 --seconds 5` | 4 workers | None |
+|---|---|---|
+| Thousands a second | 432; 457; 488 | 435; 488; 486 |
+| p99, ms | 8.5; 8.3; 8.2 | 12.5; 7.7; 7.6 |
+
+So one busy world loses nothing that three pairs can tell. The run that might have shown a gain, `fleet-capacity --node-cores 8 --players 19200` with seven gateways, gave no figure: all six runs ended in the benchmark at the same world, with workers or without.
+The error was cut off. The likely cause is a limit of 20,000 open files in the players' one process. That question is still open.
+
+**No loss was found.** These were read for, and hold.
+
+| Suspicion | Why it holds |
+|---|---|
+| A turn is owed by a worker to a copy that has gone | A copy goes only at the end of a turn that also takes it from its worker, and after the workers' turns |
+| Mail is opened after a note, or after a fence | `Stop` and `Loss` open it first, and an ended life posts none |
+| Mail is opened after its link was pruned | Its answers are dropped, and the peer is forgotten only afterwards |
+| A message sees a flush before its `Mail::Flushed` | What it sees is durable, and no turn comes between the two |
+| The directory misses `obey_directory` | Its copy is never steady, so no worker has it |
+| A request is read back within its turn | The one more, `awaits_directory_read`, can only ask for the same read twice |
+| The `unsafe` line, or a helper's panic | Nothing returns or unwinds while a helper is counted, and its panic is the replicator's |
+
+300 fresh storms passed, with half of the nodes having workers. So did a fault test of 90 s with `--matches` and seven workers on every node, each with a thread. The three planted bugs were caught again at the first seed, by a build from before the default changed.
+
+**Left.** A stalled helper stalls the whole poll, as a stalled replicator would. Whether workers deepened the collapse of a node on stolen cores is not known.
