@@ -69,3 +69,14 @@ Also refusing new partners to a node that has nine held the most to 11, against 
 - We took every node to share worlds with all the others from the start. A new cluster had eleven partners. The rest were links for other things, and what repairs left behind.
 - We trusted a test whose moves take no time.
 - We expected fewer partners to be better without end.
+
+## A second reading
+
+- **A gathering could put two voters in one zone,** until its second step. Of the two that were to leave, one that lagged went first, and a played world's slower replica nearly always lags. The zone now comes before lag. This was found by reading, and has only a unit test.
+- **A world's cost as a lead jumped at 60 ms a second,** so that other leads moved when its work wavered there. It now changes by degrees, up to three times that.
+- **Other shapes come to rest:** 7 to 17 nodes of two sizes, in no zones or in one to five, placed by the old rule and then upgraded, drained and bereft of a node. Weights that wavered by a twentieth then brought one move in 28 cases.
+  With 600 worlds, an upgrade makes 217 copies in three zones, and 554 to 685 in four, five or none. A fleet with one or two named zones is hardly gathered, and keeps 7 to 11 partners.
+- **The night of 30,000 had no storm of moves.** Its 143 in the calm were nearly all one burst, when the worlds came of age, against 163 before cells and 72 in another night. The 289 in the faults followed a zone's loss, against 237 and 210.
+- **Each change of the directory is still checked before it is used** (ORD-16), by the checksums of the changed worlds' rows. Only the sweep of the rest is slower: 8 KiB for each view of a large directory, and not 128.
+- **A storm's failure was older than cells.** A copy of the directory whose executor hangs skips from one snapshot to the next, and each skip forgot how long it had stood still. So its node kept the worlds whose messages it could not send.
+  `senders_directory_hangs_and_reloads` failed in 6 of 6 seeds, and now in none of 16. The storm's own seed was not run again.

@@ -56,3 +56,17 @@ What is left of the idle cost is each node's own tick, which still comes 50 time
 ## Checks
 
 `bystander_is_pinged_slowly` requires that a node with no world sends under half of the prompt pings, loses no link, and is missed within 400 ms. Storms draw their own intervals, so slow pings are from two to fifteen rounds apart there, or off.
+
+## A second reading
+
+Nothing was found. No safety rests on a ping's time. By reading, a note's receipt comes up to 200 ms later, within its second, and a slow peer's calendar may step back by that much unnoticed until the link is prompt.
+A world with no turn for two seconds fails over like a sleeper, even if players are connected.
+
+| Tried, once each | Result |
+|---|---|
+| The fault test with `--fleet --matches`, at 1,000 calls a second | 16 episodes, and every check that it examined held. It cuts no links, and few of its links are slow |
+| The same with three of the six nodes at f116f0ee | 13 episodes, and every check held. Its client's `EVERY` had to be blanked, since those nodes refuse it. Such a cluster stays at revision 7, and pings promptly |
+| Nine nodes, four of them at f116f0ee, with 45 sleepers. Three were cut off in turn, before and after all were upgraded | Waking the cut node's sleepers took 0.7 to 1.1 s at most, both times, with a client that moves on after 0.5 s. No write was missing |
+| One of those rolled back, and then 2% of packets lost at three nodes for 15 s | No call waited 0.3 s. In the loss, nodes reported a peer out of reach twice |
+
+Three earlier runs of the fault test failed their liveness checks, and no check of safety but for the refused `EVERY`'s missing events. Two had a machine with ten runnable threads for each core, and in the third its disk stalled every node.

@@ -51,3 +51,22 @@ So a second zone's loss within minutes of a first one's return still stops some 
 ## A mistake in the method
 
 A first run was lost, since its machine had no `nft`.
+
+## A second reading
+
+**The long waits show on a small fleet,** if its cores are as full. Nine nodes with 3,000 worlds were held to three cores when a zone returned after 38 s, and calls waited 25 s.
+The replicators took 58% of the time, with no function above a tenth of that. Jobs took 14%, the archive 6%, and executors 6%.
+
+So a node whose pings leave late now wakes 5 sleepers a second for upkeep, and not 50 (`node/src/host/upkeep_turns.rs`). The rest book a later turn.
+Six nodes with 2,000 worlds, 50 of them played, and four matches a second, ran with and without that, side by side. It was a debug build, which takes 1.8 cores when calm. Each figure is of one run.
+
+| After the zone's return | Without | With |
+|---|---|---|
+| On three cores: the longest call; match | 15.4 s; 27 s | 6.5 s; 9.1 s |
+| Until no one had waited 2 s | 35 s | 25 s |
+| On two cores: calls answered in 75 s, of about 7,300 | 656 | 1,349 |
+
+**That halves the wait, and is no cure.** On two cores neither recovered. A returning node must still be seated in each of its worlds, and the repair's moves go on.
+
+**The 15 unexpected answers did not come again,** in five such runs, with matches that expire after 3 s and others after 600. A call that comes 5 s after such a match was made does get a 404.
+By reading, a node says that only once it has brought its directory up to date. So 404s for expired matches remain the likely cause, unproven. The script now prints such answers.
