@@ -1,6 +1,7 @@
 # Workers for the replicator
 
 [The crate's page](../../crates/node/README.md) says what they are. This follows [the split of the host](splitting-the-host.md) and [the express path](express-path.md), and replaces a design of a whole replicator for each shard.
+**They are off by default,** for the reasons in [a second reading](#a-second-reading).
 
 ## The problem
 
@@ -59,7 +60,7 @@ Reviews of steady worlds do go, since they are a sixth of the time.
 So the workers open their mail before any event but a frame, a flush, an ordinary ping, or a message for a world that has none. `Copies` asserts that no copy with mail is changed.
 Opening it before every other event would be simpler, but pings and jobs' results would then cut most batches into pieces too small to share.
 
-**One worker takes the same path as eight.** So there is one behaviour to test, and small nodes test it.
+**One worker takes the same path as eight.** So there is one behaviour to test, beside that of a node with none.
 
 **The replicator never waits for a thread to wake.** It offers the work, begins on it, and waits only for threads that have begun. A scoped pool such as `rayon`'s waits for every task that it spawned, which on a full machine is a wait for the scheduler.
 That takes one `unsafe` line, in `server/src/runtime/helpers.rs`. A thread is woken for each 32 events, so a quiet node, or one busy world, wakes none.
@@ -96,7 +97,7 @@ So we were wrong that this thread is what holds a node of six cores back, and **
 
 ## How it was tested
 
-Each simulated node has one to four workers, and those of one cluster differ. In the fault test each start of a node takes the next of 7, 1, 4 and 2, with a thread for each however little it has to do.
+Half of the simulated nodes have one, two or four workers, and those of one cluster differ. In the fault test each start of a node takes the next of 7, 0, 1, 4, 0 and 2, with a thread for each however little it has to do.
 
 | Planted bug | Caught by | Seeds |
 |---|---|---|
@@ -113,4 +114,34 @@ Five planted bugs of the express path were tried again, and each was caught with
 - **Gateways fill first.** A node of six or eight cores has four, and their threads also run the small worlds, which is two thirds of all its work.
 - **What happens to a whole node is still reviewed on one thread.** When a peer is lost, every played world has its next review there.
 - **The replicator's cost for each action was not cut,** nor the log's. At 56 and 15 µs they are a sixth of a node's work, and the profile is still flat: the largest parts are `Group::advance`, `Intake::submit` and `SystemInputs::propose`, at about 6 µs each.
-- **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. Hence no more than one for every two cores.
+- **A thread that loses its core in the middle of a worker holds up the poll.** That is the price of forking, and grows with the number of threads. So set no more than one for every two cores.
+
+## A second reading
+
+**They are now off by default, since no measurement shows a gain.** One worker would not be off: it still puts events off and keeps requests. So `--replicator-workers 0` gives every event to its copy at once, as before, and is the default.
+
+One more search for a gain used one binary, without LTO, on a quiet 32-core EPYC virtual machine, in turn. No answer was wrong.
+
+| `transfer --in-flight 2560 --seconds 5` | 4 workers | None |
+|---|---|---|
+| Thousands a second | 432; 457; 488 | 435; 488; 486 |
+| p99, ms | 8.5; 8.3; 8.2 | 12.5; 7.7; 7.6 |
+
+So one busy world loses nothing that three pairs can tell. The run that might have shown a gain, `fleet-capacity --node-cores 8 --players 19200` with seven gateways, gave no figure: all six runs ended in the benchmark at the same world, with workers or without.
+The error was cut off. The likely cause is a limit of 20,000 open files in the players' one process. That question is still open.
+
+**No loss was found.** These were read for, and hold.
+
+| Suspicion | Why it holds |
+|---|---|
+| A turn is owed by a worker to a copy that has gone | A copy goes only at the end of a turn that also takes it from its worker, and after the workers' turns |
+| Mail is opened after a note, or after a fence | `Stop` and `Loss` open it first, and an ended life posts none |
+| Mail is opened after its link was pruned | Its answers are dropped, and the peer is forgotten only afterwards |
+| A message sees a flush before its `Mail::Flushed` | What it sees is durable, and no turn comes between the two |
+| The directory misses `obey_directory` | Its copy is never steady, so no worker has it |
+| A request is read back within its turn | The one more, `awaits_directory_read`, can only ask for the same read twice |
+| The `unsafe` line, or a helper's panic | Nothing returns or unwinds while a helper is counted, and its panic is the replicator's |
+
+300 fresh storms passed, with half of the nodes having workers. So did a fault test of 90 s with `--matches` and seven workers on every node, each with a thread. The three planted bugs were caught again at the first seed, by a build from before the default changed.
+
+**Left.** A stalled helper stalls the whole poll, as a stalled replicator would. Whether workers deepened the collapse of a node on stolen cores is not known.
