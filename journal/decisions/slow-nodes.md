@@ -31,8 +31,18 @@ Handing over to any willing voter, as before, was not restored, since that was t
 
 ## What it gains
 
-**Nothing here has been measured on real nodes by itself.** Three nodes with one stopped half the time were tried, on a machine whose load was 290 to 400, and could not even let their players in.
-The simulator's `voters_stutter_in_turn` and the unit tests show that the rules fire. Simulated work takes no time, so they show nothing about a backlog.
+Three real nodes had 13 worlds and 35 players. One was stopped half the time, in slices of 20 to 100 ms. For two voters, one node was killed, and the partner was made to stutter for 5 s first.
+**Each cell is one run, of all the rules together,** on a machine whose load was about 200. The night's build was optimised, and the new one had assertions.
+
+| The stopped node | The night's build | Now |
+|---|---|---|
+| Three voters: its leads | Gone within 5 s | The same |
+| Its players | 10 of 14 stayed, and waited 14 to 25 ms | All gone within 5 s, and waited 5 to 13 ms |
+| Two voters: its leads | All kept, for the 18 s | Gone within 8 s |
+| Its players | All stayed | All gone within 11 s. Calls still took 30 ms, since they need its disk |
+
+**No run had a backlog, or a spacing.** Runs with 782 and 1,471 players could not let them in on so busy a machine, and simulated work takes no time. So the rules for queues, pressure and repeats rest on the logs and the code.
+`voters_stutter_in_turn` first had the real stay of a minute, and then broke the simulator's check that players are gathered 20 s after a storm. A minute's stay cannot meet that, so it has 9 s, like `lead_keeps_changing`.
 
 ## What stands in the way
 

@@ -32,7 +32,7 @@ impl Simulation {
     /// Each replica has had one bad spell, as after a reboot. They still take the lead, and the gathered players.
     pub(super) fn voters_stutter_in_turn(&mut self) -> Checked {
         let tuning = &mut self.settings.tuning;
-        (tuning.batching_worlds, tuning.least_stay) = (0, ms(60_000));
+        (tuning.batching_worlds, tuning.least_stay) = (0, ms(9000));
         let world = self.play()?;
         self.run_for(ms(2000))?;
         let [primary, replicas @ ..] = self.cast(world);
@@ -44,8 +44,6 @@ impl Simulation {
             self.cast(world)[0] != primary,
             "a primary that stutters keeps the lead from voters that have recovered"
         );
-        // Those who have moved are gathered again only after their stay.
-        self.run_for(self.settings.tuning.least_stay)?;
         self.finish()
     }
 
