@@ -7,7 +7,7 @@ The third night of 30,000 ran [the rules for strained nodes](strained-nodes.md),
 | When | What the logs and samples show | Why, from the code |
 |---|---|---|
 | Calm | n11 **did** give its leads away, and took none for 100 s. But it kept 1,000 to 1,500 players, and refused their calls | No node with any write spacing invited players, none over 200 ms gathered them, and a player who had moved stayed a minute |
-| Calm | n3 and n4 spaced writes by 500 ms, and shut their entrances | A node in a cell measures two links. With one always slow, any 400 ms on the other was "its own" queue, and one such queue was remembered for 40 s |
+| Calm | n3 and n4 spaced writes by 500 ms, and shut their entrances | A node in a cell measures two links. With one always slow, any 400 ms on the other was "its own" queue, which is remembered for 40 s |
 | After a zone's loss and n4's reboot | n11 led about 900 worlds, and handed none over. n4's copies were "catching up" for 40 s | A primary gave way only to a steady voter. One was not steady for two minutes after any stutter, nor while its copies waited for that very primary |
 
 The first guess was that n11 had kept its leads when calm too. The second was that its backlog outlived the theft by 40 s. Its partners' copies served again within 15 s of that, but it still led every world, with its replicator full.
@@ -43,6 +43,9 @@ Three real nodes had 13 worlds and 35 players. One was stopped half the time, in
 
 **No run had a backlog, or a spacing.** Runs with 782 and 1,471 players could not let them in on so busy a machine, and simulated work takes no time. So the rules for queues, pressure and repeats rest on the logs and the code.
 `voters_stutter_in_turn` first had the real stay of a minute, and then broke the simulator's check that players are gathered 20 s after a storm. A minute's stay cannot meet that, so it has 9 s, like `lead_keeps_changing`.
+
+A fourth night ran these rules, with other changes and other thefts. It had 117,000 misses, against 726,000 and the first night's 125,000. Its worst gap was 23 s, at the reboot, and a node that lost three cores shed all its players.
+Its calm p99 was 0.8 s, which is still worse than the first night's 0.5.
 
 ## What stands in the way
 
