@@ -7,8 +7,20 @@ import WebSocket from "ws";
 import predicted from "./predicted.js";
 import { World } from "./world.js";
 
-const { nodes, world: name, players, pauseMs, seed, views, roaming, reads } = JSON.parse(process.argv[2]);
-const KINDS = "unit unit slay flag flag score score furl look look earn earn earn cheat join leave loot loot spend befriend spurn cry cry ponder ponder".split(" ");
+const {
+  nodes,
+  world: name,
+  players,
+  pauseMs,
+  seed,
+  views,
+  roaming,
+  reads,
+} = JSON.parse(process.argv[2]);
+const KINDS =
+  "unit unit slay flag flag score score furl look look earn earn earn cheat join leave loot loot spend befriend spurn cry cry ponder ponder".split(
+    " ",
+  );
 let [state, lastOp, isOver] = [seed, 0, false];
 
 function below(end) {
@@ -18,13 +30,22 @@ function below(end) {
 
 const oneOf = (items) => items[below(items.length)];
 const fill = (sql) => sql.replaceAll("$n", below(12) - 6);
-const text = (value) => JSON.stringify(value, (_, it) => (typeof it === "bigint" ? Number(it) : it));
+const text = (value) =>
+  JSON.stringify(value, (_, it) => (typeof it === "bigint" ? Number(it) : it));
 const plain = (rows) => [...rows].map((it) => Object.values(it));
 const sorted = (rows) => plain(rows).map(text).sort().join();
 
 async function play(player) {
-  const note = (what, more) => console.log(text({ what, player, at: Number(process.hrtime.bigint() / 1000n), ...more }));
-  const options = { nodes, world: name, WebSocket, predict: predicted, timestamps: true, compress: player % 2 === 0 };
+  const note = (what, more) =>
+    console.log(text({ what, player, at: Number(process.hrtime.bigint() / 1000n), ...more }));
+  const options = {
+    nodes,
+    world: name,
+    WebSocket,
+    predict: predicted,
+    timestamps: true,
+    compress: player % 2 === 0,
+  };
   const world = await World.connect(options);
   const { camera } = world.tables;
   const [watched, told] = [new Set(), new Map()];
@@ -66,11 +87,14 @@ async function play(player) {
     const move = { op: ++lastOp, kind, a: below(40), b: below(20) - 10, c: below(20) - 10 };
     [unsettled, offered] = [unsettled + 1, offered + (kind === "earn")];
     note("call", move);
-    const { outcome, position, error } = await world.reducers[kind === "ponder" ? kind : "act"].attempt(move);
+    const { outcome, position, error } =
+      await world.reducers[kind === "ponder" ? kind : "act"].attempt(move);
     earned += kind === "earn" && outcome === "committed";
     note("verdict", { op: move.op, outcome, position, view: world.position, why: error?.code });
     if (--unsettled > 0) return;
-    const differs = [...watched].filter((it) => sorted(world.result(it).predicted) !== sorted(world.result(it)));
+    const differs = [...watched].filter(
+      (it) => sorted(world.result(it).predicted) !== sorted(world.result(it)),
+    );
     note("settled", { rows: world.prediction.rows, differs });
   }
 
@@ -112,7 +136,12 @@ async function play(player) {
   note("watching", { position: world.position });
   world.onPrediction(() => {
     const coins = (rows) => rows.get(world.identity)?.coins ?? 0;
-    note("predicted", { coins: coins(camera.predicted), confirmed: coins(camera), offered, earned });
+    note("predicted", {
+      coins: coins(camera.predicted),
+      confirmed: coins(camera),
+      offered,
+      earned,
+    });
   });
 
   const pending = new Set([roam()]);

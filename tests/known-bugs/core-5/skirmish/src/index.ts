@@ -1,6 +1,17 @@
 // Every transaction that commits leaves a deed, from which `../../check.py` works out all the other rows.
 
-import { ensure, event, isPrediction, milliseconds, onInit, reducer, t, table, timer, type Tx } from "@reprise/module";
+import {
+  ensure,
+  event,
+  isPrediction,
+  milliseconds,
+  onInit,
+  reducer,
+  t,
+  table,
+  timer,
+  type Tx,
+} from "@reprise/module";
 
 const OF_MY_PARTY = "party IN (SELECT party FROM member WHERE player = :caller)";
 const [UNITS, STONES] = [40, 2000];
@@ -68,7 +79,8 @@ function play(tx: Tx, move: Move): void {
   else if (kind === "score") flags.upsert({ ...flag(), score: b });
   else if (kind === "furl") flags.delete(a);
   else if (kind === "look") cameras.upsert({ ...camera(), x: b, y: c });
-  else if (kind === "earn" || kind === "cheat") cameras.upsert({ ...camera(), coins: camera().coins + 1 });
+  else if (kind === "earn" || kind === "cheat")
+    cameras.upsert({ ...camera(), coins: camera().coins + 1 });
   else if (kind === "join") members.upsert({ player: owner, party: a % 3 });
   else if (kind === "leave") members.delete(owner);
   else if (kind === "loot") loot.upsert({ id: a, party: op % 3, flag: b + 10 });
@@ -77,7 +89,8 @@ function play(tx: Tx, move: Move): void {
   else if (kind === "spurn") friends.delete(owner, a);
   else if (kind === "cry") cries.emit({ party: a % 3, op });
   ensure(kind !== "cheat", "no cheating");
-  if (!isPrediction()) deeds.insert({ ...move, position: BigInt(tx.position), ms: BigInt(Date.now()), caller: owner });
+  if (!isPrediction())
+    deeds.insert({ ...move, position: BigInt(tx.position), ms: BigInt(Date.now()), caller: owner });
 }
 
 export const act = reducer({ args: MOVE, predict: true, run: play });
