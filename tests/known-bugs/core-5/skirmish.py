@@ -136,9 +136,11 @@ def story(rig: Rig) -> tuple[bool, str]:
         rig.join("abcdefghi"[place], "--zone", f"z{place % 3}")
     for world in WORLDS:
         rig.publish(world)
+    rig.await_ready()
     say("voters", sorted(map("".join, rig.voters().values())))
     players = [start_players(rig, it) for it in WORLDS]
-    time.sleep(5), rage(rig, report)
+    need(until(lambda: all(open(f"{rig.folder}/{it}.jsonl").read().count('"watching"') == PLAYERS for it in WORLDS), 60, 1), "the players are not in")
+    rage(rig, report)
     for it in players:
         it.stdin.write(b"\n"), it.stdin.close()
     report.require("LIVE-2 every player ends", bool(until(lambda: all(it.poll() == 0 for it in players), 30)), [it.poll() for it in players])
