@@ -294,6 +294,22 @@ impl<'a> Selection<'a> {
             });
             record.named_floors.extend(floors);
         }
+        if session.request.listing.is_none() {
+            return Ok(());
+        }
+
+        // No directory knows of the last cluster's worlds, so every life that has had one of these names counts.
+        let names = Vec::from_iter(self.targets.values().map(|it| &it.wanted.name));
+        let floors = session.map(Work::Replay, &names, |&name| {
+            let lives = session.facts.lives(name)?;
+            let others = (lives.iter()).filter(|it| !restored.contains(&(name, it.nonce)));
+            let known = others.map(|it| session.facts.known_position(it).unwrap_or_default());
+            let floor = known.max().map(|it| Position(it.0 + UNKNOWN_POSITIONS));
+            anyhow::Ok(floor.map(|it| (name.clone(), it)))
+        });
+        for floor in floors {
+            record.named_floors.extend(floor?);
+        }
         Ok(())
     }
 }

@@ -117,6 +117,24 @@ fn an_archive_with_no_directory_is_cut_by_a_listing_and_recorded_from_then_on() 
 }
 
 #[test]
+fn there_no_position_goes_down_after_restores_in_quick_succession() {
+    needs(&[Rule::Floors], |fleet| {
+        let (first, then) = (fleet.life("west"), fleet.point());
+        for _ in 0..4 {
+            fleet.restore(fleet.replacing(&["west"], End));
+        }
+        let seen = fleet.play("west");
+        let mut request = lose_and_list(fleet, &[], &[]);
+        request.at = then;
+        request.listing.as_mut().unwrap().worlds = vec![wanted("west", &first)];
+
+        fleet.restore(request);
+
+        assert!(fleet.game("west").world.position() > seen);
+    });
+}
+
+#[test]
 fn there_a_world_goes_back_for_a_new_peer_that_the_archive_lacks_but_not_for_an_old_one() {
     needs(&[Rule::FutureWorlds], |fleet| {
         at_seven(fleet);
