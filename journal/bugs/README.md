@@ -358,6 +358,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B6501](backups/B6501-replace-all-amid-new-matches.md) | `restore --all --replace` often failed while matches were being made |
 | [B6502](backups/B6502-advice-denies-a-remedy.md) | A refusal says that some worlds would not agree, although they do |
 | [B6503](backups/B6503-match-restored-twice.md) | A match stops being one if `restore --replace --life` is run again |
+| [B7001](backups/B7001-position-after-an-older-archive.md) | A position went down after a restore from an archive of the last release |
 
 ## The fleet
 
