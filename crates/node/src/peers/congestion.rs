@@ -48,6 +48,8 @@ pub(super) struct Congestion {
     /// For how many periods in a row there has been a queue, and when there last was one that lasted.
     queued_periods: u32,
     overflowed_at: Option<Moment>,
+    /// Whether a queue or a loss has had a part in the present spacing.
+    pub(super) is_networks: bool,
     losing_since: Option<Moment>,
     /// Whether the queue is so long that packets are about to be dropped, and a period is too long to wait.
     is_braking: bool,
@@ -105,6 +107,21 @@ impl Limit {
     }
 }
 
+/// The queue that is this node's own, given each link's and whether its peer says that it stutters.
+///
+/// Such a peer is slow to answer anyone. If that leaves a single witness, its queue is as likely that peer's.
+pub(super) fn own_queue(mut links: Vec<(Duration, bool)>, is_losing: bool) -> Duration {
+    let count = links.len();
+    links.retain(|&(_, stutters)| !stutters || is_losing);
+    if links.len() < count.min(2) {
+        return Duration::ZERO;
+    }
+    // Of a hundred links, one is nearly always lucky.
+    links.sort_unstable();
+    let place = links.len().saturating_sub(1) / 4;
+    links.get(place).map_or(Duration::ZERO, |it| it.0)
+}
+
 impl Congestion {
     /// Nearly every link has a queue of at least this. Returns the time to leave between writes, if that has changed.
     pub(super) fn review(
@@ -125,6 +142,9 @@ impl Congestion {
         let load = Load { is_losing, ..load };
         self.is_braking = load.writes.is_some() && queue > tuning.lag_for(Response::HoldWrites);
         self.advance(queue, load, tuning, now);
+        let is_queueing = self.queued_periods > 0;
+        self.is_networks =
+            !self.spacing.is_zero() && (self.is_networks || is_queueing || is_losing);
         Some(self.applied()).filter(|&it| it != before)
     }
 
@@ -393,6 +413,17 @@ mod tests {
                 "{longest:?} {last:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_peer_that_stutters_is_no_witness_of_a_queue() {
+        let (short, long) = (Duration::from_millis(50), Duration::from_millis(300));
+        let (sound, stuttering) = ((short, false), (long, true));
+        assert_eq!(own_queue(vec![sound], false), short);
+        assert_eq!(own_queue(vec![stuttering], false), Duration::ZERO);
+        assert_eq!(own_queue(vec![stuttering, sound], false), Duration::ZERO);
+        assert_eq!(own_queue(vec![stuttering, sound], true), short);
+        assert_eq!(own_queue(vec![stuttering, sound, sound], false), short);
     }
 
     #[test]
