@@ -144,4 +144,20 @@ The error was cut off. The likely cause is a limit of 20,000 open files in the p
 
 300 fresh storms passed, with half of the nodes having workers. So did a fault test of 90 s with `--matches` and seven workers on every node, each with a thread. The three planted bugs were caught again at the first seed, by a build from before the default changed.
 
+**The fault test with `--fleet` did not pass here.** These were debug builds at seed 7302, on 32 cores with a load of up to 250.
+
+| Workers | Outcome |
+|---|---|
+| 4 | After a rolled-back disk, copies had not caught up and three worlds' last calls had not settled within 30 s. `liveness` failed, and so did `protocol`, whose reports showed calls of a closed client. The other checks held. Gateways were refusing calls as overloaded, and links flapped |
+| 4, beside the next | A request of the set-up was not answered in 30 s |
+| None | A repair did not end in 30 s, which failed `liveness` |
+
+That points to a starved machine and not to the workers, but does not prove it. It needs a run on quiet cores.
+
+**Two other failures were not the product's.**
+
+- `game_is_disputed_and_its_joiner_is_dead`, with the mix of games, gets no dispute in 14 of 240 seeds, and in 8 of 160 on 34c6607e. The five whose game we looked up play `random`; the test suite plays it with `bank`.
+  We guessed that a wrong step is overwritten just after the scenario looks. A set-up that waits for either outcome still failed in 11 of those seeds, and never saw a copy astray: the flipped bit leaves no difference that lasts 200 ms. That change was dropped.
+- Conformance tests that seemed to hang were waiting for the lock under which one test builds the players. They use a scripted node, and all six passed.
+
 **Left.** A stalled helper stalls the whole poll, as a stalled replicator would. Whether workers deepened the collapse of a node on stolen cores is not known.
