@@ -25,19 +25,16 @@ show() {
 }
 
 run transfer 0-31 30 bank transfer --no-peers --in-flight 2560 --seconds 7
-# The old build has no workers, and ignores this.
-REPRISE_REPLICATOR_WORKERS=1 run one-worker 0-31 30 bank transfer --no-peers --in-flight 2560 --seconds 7
-run busy 0-31 80 lanternfall busy-world --players 10000 --seconds 12
-run 800 0-9 110 lanternfall fleet-capacity --players 4800 --seconds 15 &
-run 1000 10-21 110 lanternfall fleet-capacity --players 6000 --seconds 15 &
-run queries 22-31 85 survey queries --scales 1 --seconds 3 \
-    --shapes box,following-box,following-crowd,join-following,fog,rank-reset,rivals,my-chats &
+run busy 0-31 80 lanternfall busy-world --players 10000 --gb 0.2 --seconds 10
+run 800 0-9 90 lanternfall fleet-capacity --players 4800 --seconds 10 &
+run 1000 10-21 90 lanternfall fleet-capacity --players 6000 --seconds 10 &
+run queries 22-31 70 survey queries --scales 1 --seconds 3 \
+    --shapes following-box,following-crowd,join-following,rank-reset,rivals,my-chats &
 wait
 sleep 1
-run six-cores 0-31 140 lanternfall fleet-capacity --node-cores 6 --players 14400 --seconds 10
+run six-cores 0-31 115 lanternfall fleet-capacity --node-cores 6 --players 14400 --seconds 10
 
 show transfer per_s p50_ms p99_ms server_cores
-show one-worker per_s p50_ms p99_ms server_cores
 show busy server_cores thread_us_per_action reply_p50_ms reply_p99_ms reply_p999_ms watcher_p99_ms longest_stall_ms \
     generator_lag_p99_ms actions_per_s packets_per_player_s wire_bytes_per_player_s
 for size in 800 1000 six-cores; do
