@@ -1,6 +1,7 @@
 #!/bin/bash
 # One round of the comparison, on 32 cores. Run it in a checkout that has a release build and a folder `modules`.
 # Usage: THIS [LAST-SECOND]. No scenario is begun after LAST-SECOND, which is counted from 1970.
+# NO_SIX_CORES=1 leaves out the longest.
 last=${1:-9999999999}
 out=$(mktemp -d)
 
@@ -32,7 +33,7 @@ run queries 22-31 70 survey queries --scales 1 --seconds 3 \
     --shapes following-box,following-crowd,join-following,rank-reset,rivals,my-chats &
 wait
 sleep 1
-run six-cores 0-31 115 lanternfall fleet-capacity --node-cores 6 --players 14400 --seconds 10
+[ -n "$NO_SIX_CORES" ] || run six-cores 0-31 115 lanternfall fleet-capacity --node-cores 6 --players 14400 --seconds 10
 
 show transfer per_s p50_ms p99_ms server_cores
 show busy server_cores thread_us_per_action reply_p50_ms reply_p99_ms reply_p999_ms watcher_p99_ms longest_stall_ms \
