@@ -251,7 +251,7 @@ impl Replicator {
         (recovered.lost.iter()).for_each(|&disk| process.lost_disks.note(disk));
         let lost = recovered.lost.iter().copied().collect();
         let peers = Peers::new(process.clone(), lost, now.steady);
-        let workers = usize::from(process.config.tuning.replicator_workers.max(1));
+        let workers = usize::from(process.config.tuning.replicator_workers);
         let mut shard = ShardState::new(random, now.steady);
         Self {
             workers: Workers::new(workers, &mut shard),
@@ -279,7 +279,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             active: BTreeSet::new(),
-            copies: Copies::new(workers),
+            copies: Copies::new(workers.max(1)),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),
             queue: Default::default(),
@@ -395,7 +395,7 @@ impl Replicator {
         let health = Health {
             flush_time: self.shard.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
-            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_caught_up,
+            is_steady: self.host.stutter.is_steady(now.steady) && self.reporter.has_loaded,
             is_batching: self.shard.activity.is_batching(),
             is_disk_full: self.host.is_disk_full(config.node),
             memory: self.host.fullness.memory,
