@@ -11,7 +11,7 @@ The first aim was to find what got slower. It cannot say which change caused wha
 ## The method
 
 It is [the last comparison's](what-the-main-jobs-first-changes-gain.md#the-method), with shorter runs, and each build had its own harness and modules, since Lanternfall changed. Neither had LTO or the profile.
-[The script](what-workers-cells-and-templates-gain.sh) is one round. Old and new alternated for three, with fresh seeds. The new build had workers on, and lacked later changes to when watchers' writes are spaced.
+[The script](what-workers-cells-and-templates-gain.sh) is one round. Old and new alternated for three, with fresh seeds. The new build had workers on, which are now off by default, and lacked later changes to when watchers' writes are spaced.
 
 Each cell has the rounds in order. Brackets mark a latency of a run in which the host stole over 0.5%. **None of the 32 runs had a wrong answer, or a miss while it was measured.**
 
