@@ -3,16 +3,17 @@
 No acknowledged call was lost or doubled, and no client was shown a wrong row. **One promise was broken:** a position went down after a restore from the last release's archive. That is [B7001](../bugs/backups/B7001-position-after-an-older-archive.md), and it is fixed.
 
 - A load of a view can be dated later than its position. That stays, and TIME-17 says so.
-- Two runs missed on starved cores. Each held when its seed was played once more on cores of its own.
+- Three runs missed on starved cores. Each held when its seed was played once more on cores of its own.
 - LIVE-20 promises less than before: see [the list](#the-list).
 
-The checker wrote none of the code, but for B7001's fix, which nobody else has read. The machine's 32 cores were shared, at loads of 100 to 400. *Reserved* runs shared eight cores of their own, four or five at a time.
+The checker wrote none of the code, but for B7001's fix, which nobody else has read. The machine's 32 cores were shared, at loads of 100 to 400. *Reserved* runs shared eight cores of their own, up to five at a time.
 
 | Build | Is | The replicator's workers |
 |---|---|---|
 | A | 2d4556972 | Four, with a thread for every event. The fault test takes 7, 1, 4 and 2 in turn |
 | B | 824657ee4 | The same |
 | C | 4fd06a02d, with the second readers' 2bd43ec11, a2070d8bd, 7fd52cc36, 07b9f0159 and 92ca2ba9d, and B7001's fix | None, which is now the default. The rolling upgrade has four, and the fault test none to seven |
+| D | The code of 7fac20afd, which has all of those | As A, and the fault test has none to seven |
 
 ## Prediction and the new live queries
 
@@ -29,6 +30,7 @@ Nodes are killed, paused, wiped and made to stutter. Zones are lost and cut off,
 | B, reserved | 92021 | 3, 2 | 6,069 | 56,901 | Held |
 | B, reserved | 92022, `hot` | 3, 1 | 9,068 | 56,766 | Held |
 | C, reserved | 92041 | 5, 3 | 9,059 | 87,835 | Held |
+| D, reserved | 92051 | 4, 2 | 4,859 | 53,999 | Held |
 
 **The liveness miss** was at a load of 330. A wiped node was seated in 4 s, and then took 35 more to load its worlds. Compiling the TypeScript engine is the likely cause.
 
@@ -50,6 +52,12 @@ A run of B on shared cores is left out, since its first fault came before its pl
 | B, reserved | `--lives` | 92014 | 6,918 | 9 | 4.6 s | Held |
 | C, reserved | `--operator --matches` | 92042 | 84,998 | 11 | 9.5 s | Held |
 | C, reserved | `--only squeeze` | 92047 | 78,565 | 13 | 5.9 s | Held |
+| D, reserved | `--operator --matches` | 92052 | 64,198 | 9 | 9.5 s | Held |
+| D, reserved | `--only squeeze` | 92057 | 62,114 | 10 | 5.6 s | Held |
+| D, shared | `--fleet` | 92053 | 43,155 | 1 | 33 s | **Liveness** |
+| D, reserved, alone | The same | 92053 | 43,600 | 7 | 7.1 s | Held |
+
+**That miss** was at a load of about 160. The cluster took 44 s to reach its first fault, against 9, and gateways were still refusing calls as overloaded 30 s after it. Every check of safety held. The last release was not starved alike.
 
 One more was stopped before its first fault, while it was still building its modules.
 
