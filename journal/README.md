@@ -53,7 +53,7 @@ Measurements and checks, each of its own day.
 | Checks at 38b04800 and after | [The core](runs/outside-check-of-the-core-at-38b04800.md), [clients and access](runs/outside-check-of-clients-and-access-at-38b04800.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-38b04800.md). Then the fixes to [spools, clocks and clients](runs/outside-check-of-spools-clocks-and-clients-at-8c3baee4.md), and [to restores](runs/outside-check-of-the-latest-fixes-at-aa8f46cd.md). [Fresh seeds](runs/seeds-from-930000000.md), [tests that failed by chance](runs/tests-that-failed-by-chance.md) |
 | Checks at b27bd50b and after | [The core](runs/outside-check-of-the-core-at-b27bd50b.md), [clients](runs/outside-check-of-clients-at-b27bd50b.md), [the operator's tools](runs/outside-check-of-the-operators-tools-at-b27bd50b.md) and [fresh seeds](runs/seeds-from-940000000.md). Then the fixes to [restores](runs/outside-check-of-restores-at-b08c5a47.md), [nodes](runs/outside-check-of-the-nodes-fixes-at-b08c5a47.md) and [clients and files](runs/outside-check-of-client-and-file-fixes-at-b08c5a47.md). Then [the core](runs/outside-check-of-the-core-at-dae2a5ad.md) and [sleep and restores](runs/outside-check-of-sleep-and-restores-at-dae2a5ad.md) |
 | Checks at dae2a5ad and after | [The core and matches](runs/outside-check-of-the-core-and-matches-at-dae2a5ad.md), [clients](runs/outside-check-of-clients-at-dae2a5ad.md), [restores and upgrades](runs/outside-check-of-restores-and-upgrades-at-dae2a5ad.md). Then the fixes to [SQL, files and clients](runs/outside-check-of-the-last-fixes-at-cee77f68.md) and to [the archive](runs/outside-check-of-the-archive-fixes-at-2f337d4a.md), and the later ones to [matches and clients](runs/outside-check-of-match-and-client-fixes-at-d514e858.md) and [restores](runs/outside-check-of-restore-fixes-at-d514e858.md), [the core and restores after the last fix](runs/outside-check-of-the-core-and-restores-at-293a6d30.md) |
-| With workers and cells | [The promise check](runs/promise-check-with-workers-and-cells.md) |
+| With workers and cells | [The promise check](runs/promise-check-with-workers-and-cells.md), and [what they gain](runs/what-workers-cells-and-templates-gain.md) |
 | With the express path | [The promise check](runs/promise-check-with-the-express-path.md), and [what the first changes gain](runs/what-the-main-jobs-first-changes-gain.md) |
 | The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md). [30,000 players on twelve machines](runs/night-of-30000.md), and [20,000 worlds on one](runs/twenty-thousand-worlds.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
