@@ -57,7 +57,8 @@ A first run was lost, since its machine had no `nft`.
 **The long waits show on a small fleet,** if its cores are as full. Nine nodes with 3,000 worlds were held to three cores when a zone returned after 38 s, and calls waited 25 s.
 The replicators took 58% of the time, with no function above a tenth of that. Jobs took 14%, the archive 6%, and executors 6%.
 
-So a node whose pings leave late now wakes 5 sleepers a second for upkeep, and not 50 (`node/src/host/upkeep_turns.rs`). The rest book a later turn.
+So a brake was tried (c8c3d89b): a node whose pings leave late wakes 5 sleepers a second for upkeep, and not 50. The rest book a later turn.
+**It was taken out again.** With it, `machine_dies_beside_many_sleepers` failed 8 seeds of 8: after a reboot, the sleepers did not all commit within 20 s. A brake must spare the wakings that a world needs for that.
 Six nodes with 2,000 worlds, 50 of them played, and four matches a second, ran with and without that, side by side. It was a debug build, which takes 1.8 cores when calm. Each figure is of one run.
 
 | After the zone's return | Without | With |

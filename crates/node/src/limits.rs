@@ -327,10 +327,8 @@ pub(crate) const MAX_TEMPLATE_LOANS: usize = 32;
 pub(crate) const SLEEPING_COPY_BYTES: u64 = 48 << 10;
 /// A copy wakes after about this long even so, to check its archive and drop what that need no longer keep.
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
-/// A node wakes one copy in each such time after a restart, or when the cluster's revision rises...
+/// A node wakes one copy in each such time after a restart, or when the cluster's revision rises.
 pub(crate) const UPKEEP_WAKE_GAP: Duration = Duration::from_millis(20);
-/// ...or in this, while it is short of time.
-pub(crate) const LATE_UPKEEP_WAKE_GAP: Duration = Duration::from_millis(200);
 /// After a restart, a node begins one job in each such time to check a sleeping copy's snapshot...
 pub(crate) const SNAPSHOT_CHECK_GAP: Duration = Duration::from_micros(500);
 /// ...unless so many are under way.

@@ -25,7 +25,7 @@ use crate::copy::moves::lost_partner;
 use crate::host::context::Context;
 use crate::host::load_queue::{LoadLimits, Unloaded};
 use crate::host::requests::HostRequest;
-use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, WAKING_BYTES_PER_S};
+use crate::limits::{LONGEST_SLEEP, MAX_WAKING_MAIL, UPKEEP_WAKE_GAP, WAKING_BYTES_PER_S};
 use crate::state::Sources;
 use crate::state::snapshot_check::SnapshotCheck;
 
@@ -300,7 +300,12 @@ impl WorldCopy {
         if !has_entries && self.group.commit() > summary.through.index {
             summary.through = log.at(self.group.commit()).unwrap_or(summary.through);
         }
-        if context.now() >= summary.until && must_put_off_upkeep(self.sleep.bytes, context) {
+        let (loads, limits) = (
+            &context.host.fullness.loads,
+            LoadLimits::of(context.config()),
+        );
+        if context.now() >= summary.until && !loads.has_spare_room(self.sleep.bytes, limits) {
+            reached("node: a copy's upkeep waits for memory");
             summary.until = next_turn_to_wake(context) + context.tuning().node_lost;
         }
         self.sleep.phase = Phase::Asleep(summary);
@@ -547,18 +552,10 @@ fn is_within(span: Duration, due: Timestamp, context: &mut Context<'_>) -> bool 
 
 /// When a copy may wake for upkeep that all of the node's copies may have at once.
 fn next_turn_to_wake(context: &mut Context<'_>) -> Moment {
-    (context.shard.common().upkeep_turns).book(context.clocks.steady)
-}
-
-/// Whether a copy with so many rows, whose turn to wake has come, must book another.
-fn must_put_off_upkeep(bytes: u64, context: &mut Context<'_>) -> bool {
-    let limits = LoadLimits::of(context.config());
-    if !context.host.fullness.loads.has_spare_room(bytes, limits) {
-        reached("node: a copy's upkeep waits for memory");
-        return true;
-    }
-    let (is_late, now) = (context.host.stutter.is_late(), context.now());
-    !context.shard.common().upkeep_turns.take(is_late, now)
+    let mut common = context.shard.common();
+    let turn = common.next_wake_at.max(context.clocks.steady);
+    common.next_wake_at = turn + UPKEEP_WAKE_GAP;
+    turn
 }
 
 /// A new epoch, a change of voters and another copy's hashes can all wait until the copy wakes.

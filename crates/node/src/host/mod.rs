@@ -24,7 +24,6 @@ pub(crate) mod round_robin;
 pub(crate) mod shard;
 pub(crate) mod spools;
 pub(crate) mod stutter;
-pub(crate) mod upkeep_turns;
 pub(crate) mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

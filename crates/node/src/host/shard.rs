@@ -15,7 +15,6 @@ use crate::host::clock::WorldClock;
 use crate::host::directory_batches::DirectoryBatches;
 use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::replay_share::ReplayShare;
-use crate::host::upkeep_turns::UpkeepTurns;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
 
@@ -35,7 +34,8 @@ pub(crate) struct Common {
     pub directory_batches: DirectoryBatches,
     /// The first moment that no copy has booked to trim its log.
     pub next_trim_at: Moment,
-    pub upkeep_turns: UpkeepTurns,
+    /// When the next sleeping copy may wake for its upkeep.
+    pub next_wake_at: Moment,
     pub check_turns: CheckTurns,
     /// The copies that sleep, by the size of their rows. Some may have woken or gone since.
     pub sleepers: BTreeSet<(u64, WorldId)>,
@@ -56,7 +56,7 @@ impl ShardState {
             rebuilds: RebuildQueue::default(),
             directory_batches: DirectoryBatches::default(),
             next_trim_at: now,
-            upkeep_turns: UpkeepTurns::new(now),
+            next_wake_at: now,
             check_turns: CheckTurns::new(now),
             sleepers: BTreeSet::new(),
         };
