@@ -362,10 +362,15 @@ fn a_folder_gives_the_last_acknowledged_write_or_says_that_it_holds_more() {
 #[test]
 fn a_folder_with_more_packs_than_the_limit_on_open_files_can_be_read() {
     let (_folder, _operator, mut stage) = with_folder("mischief");
-    let position = write(&stage, "kept", 1).to_string();
+    let kept = write(&stage, "kept", 1);
     write(&stage, "later", 5);
     stage.settle();
     stage.kill_together(&NODES);
+    // The log may have been trimmed up to a later snapshot.
+    let log = stage.log(0).unwrap();
+    let saved = (log.split("world 1: snapshot at position ").skip(1))
+        .map(|it| it.split(',').next().unwrap().parse().unwrap());
+    let position = saved.fold(kept, u64::max).to_string();
     for pack in 0..200 {
         fs::write(
             stage.data(0).join(format!("snapshot-1-{pack:016x}.pack")),
