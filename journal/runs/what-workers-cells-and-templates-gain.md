@@ -66,3 +66,13 @@ All six are under 200 µs, but all are over 33, which only four may be. The view
 We suspected that `transfer` had lost 4 to 8%. Its medians differ by 1%, but each build's own runs differ by 8 or 9%, so a small loss is neither shown nor ruled out. The busy world has one quiet run of each build, and those agree.
 
 `fleet`, the other shapes, and ten times the rows were not run.
+
+## The six-core slice again, at 09fadf3a
+
+That has [the later rules for spacing](../decisions/slow-nodes.md), and no workers. **Its watchers still wait twice as long,** for a fifth less processor time. The cause was not traced. These are three alternating pairs, with under 0.1% stolen, and no miss or wrong answer.
+
+| 800 players a core | 34c6607e | 09fadf3a |
+|---|---|---|
+| Reply p99, ms | 64; 66; 61 | 55; 60; 70 |
+| Watchers' p99, ms | 93; 95; 87 | 189; 192; 219 |
+| µs an action | 432; 435; 410 | 351; 342; 348 |
