@@ -39,6 +39,11 @@
       (then (local.set $at (i32.add (i32.const 16384) (i32.mul (local.get $reducer) (i32.const 2048)))))
       (else (local.set $at (i32.add (i32.const 32801) (i32.shr_u (i32.load8_u (i32.const 32800)) (i32.const 7))))))
 
+    ;; The arguments of `play` end in a zero, unless a fault has flipped it. That must make a difference.
+    (if (i32.and (i32.eq (local.get $reducer) (i32.const 3))
+                 (i32.load8_u offset=32767 (local.get $input_length)))
+      (then (call $note (i32.const 255))))
+
     (loop $steps
       (if (i32.eqz (i32.load8_u (local.get $at)))
         (then (call $return_transcript) (return)))

@@ -30,9 +30,10 @@ pub(super) fn build(schema: &Schema, hooks: &[Vec<Step>; 3]) -> Bytes {
     module.into()
 }
 
-/// The two values that carry a program.
+/// The two values that carry a program. A fault flips a call's last bit, and the interpreter does not run the second
+/// value, so that ends in a byte which it checks.
 pub(super) fn arguments(schema: &Schema, program: &[Step]) -> [Value; 2] {
-    [assemble(schema, program), wire::encode(program)].map(Value::Bytes)
+    [assemble(schema, program), wire::encode(&(program, END))].map(Value::Bytes)
 }
 
 /// The opposite of [`arguments`].
@@ -40,7 +41,9 @@ pub(super) fn program(arguments: &[Value]) -> Vec<Step> {
     let [_, Value::Bytes(source), ..] = arguments else {
         panic!("{arguments:?} is not a program");
     };
-    wire::decode(source).expect("the program was written by `arguments`")
+    let (program, _end): (_, u8) =
+        wire::decode(source).expect("the program was written by `arguments`");
+    program
 }
 
 fn escape(bytes: impl IntoIterator<Item = u8>) -> String {
