@@ -80,6 +80,10 @@ enum Asked {
 }
 
 impl Administrator {
+    pub(crate) fn has_every_answer(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub(crate) fn on_loss_in_directory(&mut self) {
         self.asked_before_loss = self.asked.len();
     }

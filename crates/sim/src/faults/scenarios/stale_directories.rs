@@ -140,6 +140,8 @@ impl Simulation {
             self.trespass(behind, "staging");
             self.run_for(ms(20))?;
         }
+        // A status first waits a while for the directory, which would turn the player away by itself.
+        self.until("the answers", |it| it.administrator.has_every_answer())?;
 
         self.release_hung_actors();
         self.finish()
