@@ -45,6 +45,8 @@ struct Search {
     /// When a stranger was last tried, or a node answered while most of the world's were in reach.
     informed_at: Moment,
     asks_stranger: bool,
+    /// The strangers since then whose sockets have broken.
+    passed_over: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,6 +157,7 @@ impl Nodes {
             failures: 0,
             informed_at: now,
             asks_stranger: false,
+            passed_over: 0,
         });
         for node in &mut self.known {
             (node.is_tried, node.is_unreached, node.lot) = (false, false, self.random.random());
@@ -209,6 +212,15 @@ impl Nodes {
         };
         let backoff_until = search.backoff_until.filter(|_| must_wait);
         Some((&node.url, node.rests_until.max(backoff_until)))
+    }
+
+    /// A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is
+    /// settled as that node is dialled.
+    pub(super) fn dialled(&mut self, now: Moment) {
+        let next_try = now + self.searched_for(now).min(BACKOFF.1);
+        if let Some(search) = self.search.as_mut().filter(|_| self.serving.len() == 1) {
+            search.asks_stranger |= next_try >= search.informed_at + STRANGER_WAIT;
+        }
     }
 
     pub(super) fn count(&self) -> usize {
@@ -269,14 +281,27 @@ impl Nodes {
         }
 
         let is_informed = is_stranger || has_answered && self.are_most_in_reach();
+        // Only a node that serves the world can know that a session has ended.
+        if is_stranger
+            && matches!(failure, Failure::Refused(it) if it.code == ErrorCode::SessionExpired)
+        {
+            self.serving.push(url.to_owned());
+        }
+        let strangers = self.known.iter().filter(|it| self.is_stranger(it)).count() as u32;
         let Some(search) = &mut self.search else {
             return;
         };
-        if is_informed {
-            search.informed_at = now;
-        }
         search.failures = search.failures.saturating_add(1);
-        search.asks_stranger = now >= search.informed_at + STRANGER_WAIT;
+        // A stranger that is not there has said nothing of the world, and has cost no wait.
+        let is_absent = is_stranger && search.asks_stranger && matches!(failure, Failure::Broken);
+        if is_absent && search.passed_over + 1 < strangers.min(PROMPT_TRIES) {
+            search.passed_over += 1;
+            return;
+        }
+        if is_informed {
+            (search.informed_at, search.asks_stranger, search.passed_over) = (now, false, 0);
+        }
+        search.asks_stranger |= now >= search.informed_at + STRANGER_WAIT;
         if !matches!(failure, Failure::Silent) {
             let all_wait = if exempt == Exempt::None {
                 asked

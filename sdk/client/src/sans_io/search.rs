@@ -123,6 +123,7 @@ impl Core {
         if self.attempts.len() == MAX_ATTEMPTS {
             self.give_up_attempt(MAX_ATTEMPTS - 1, Failure::Silent, now);
         }
+        self.nodes.dialled(now);
         self.links += 1;
         let link = LinkId(self.links);
         self.attempts.push(Link::new(link, url.clone(), now));

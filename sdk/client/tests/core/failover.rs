@@ -517,6 +517,66 @@ fn a_worlds_only_known_node_that_keeps_refusing_does_not_keep_a_client_from_aski
     assert!(strangers_tried(&stage) > 1, "{:?}", stage.dialled);
 }
 
+/// A client that has long had no word from the only node that it was told of, and has just dialled a stranger.
+fn stranded() -> Stage {
+    let mut stage = Stage::dialling(Config::new((0..9).map(|it| format!("stranger {it}"))));
+    let send_to_a = |stage: &mut Stage| {
+        stage.hear(ServerMessage::Nodes(vec!["a".into()]));
+        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+    };
+    stage.open();
+    send_to_a(&mut stage);
+    stage.welcome(10);
+    send_to_a(&mut stage);
+    time_until(&mut stage, is_dialling_a_stranger);
+    stage
+}
+
+fn is_dialling_a_stranger(stage: &Stage) -> bool {
+    stage.link.is_some_and(|it| stage.url_of(it) != "a")
+}
+
+#[test]
+fn a_worlds_only_known_node_that_is_silent_has_one_try_between_those_of_strangers() {
+    let mut stage = stranded();
+
+    for _ in 0..8 {
+        stage.open();
+        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+        let wait = time_until(&mut stage, is_dialling_a_stranger);
+        assert!(wait <= 9000, "{wait} {:?}", stage.dialled);
+    }
+}
+
+/// As when a client's list still has nodes that were retired.
+#[test]
+fn a_stranger_whose_socket_breaks_is_passed_over_at_once_but_only_twice_in_a_row() {
+    let mut stage = stranded();
+
+    let mut break_socket = || {
+        stage.core.handle_closed(stage.link.unwrap());
+        stage.poll();
+        time_until(&mut stage, is_dialling_a_stranger) > 0
+    };
+
+    let has_waited = [(); 6].map(|()| break_socket());
+    assert_eq!(has_waited, [false, false, true, false, false, true]);
+}
+
+#[test]
+fn a_stranger_that_knows_the_session_to_have_ended_serves_the_world_and_is_tried_again() {
+    let mut stage = stranded();
+    let server = stage.url_of(stage.link.unwrap()).to_owned();
+
+    stage.open();
+    stage.hear(ServerMessage::Closing(
+        ErrorCode::SessionExpired.because(""),
+    ));
+
+    time_until(&mut stage, is_dialling_a_stranger);
+    assert_eq!(stage.url_of(stage.link.unwrap()), server);
+}
+
 #[test]
 fn a_newcomer_whom_no_node_tells_anything_does_not_race_through_the_list() {
     let mut stage = Stage::dialling(Config::new((0..100).map(|it| format!("stranger {it}"))));

@@ -86,6 +86,8 @@ namespace Reprise
         /// <summary>When a stranger was last tried, or a node answered while most of the world's were in reach.</summary>
         private double informedAt;
         private bool asksStranger;
+        /// <summary>The strangers since then whose sockets have broken.</summary>
+        private int passedOver;
 
         public Nodes(IReadOnlyList<string> urls, Func<double> random)
         {
@@ -144,7 +146,7 @@ namespace Reprise
         {
             if (searchBegan.HasValue) return;
             searchBegan = informedAt = now;
-            failures = 0;
+            failures = passedOver = 0;
             asksStranger = false;
             backoffUntil = double.NegativeInfinity;
             exempt = Exempt.FirstFew;
@@ -170,6 +172,13 @@ namespace Reprise
             return Math.Min(SearchedFor(dialledAt), isUrgent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff);
         }
 
+        /// <summary>A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is settled now.</summary>
+        public void Dialled(double now)
+        {
+            var nextTry = now + Math.Min(SearchedFor(now), Limits.MaxBackoff);
+            asksStranger |= serving.Count == 1 && nextTry >= informedAt + Limits.StrangerWait;
+        }
+
         public void Failed(Node node, Failure failure, RepriseException refusal, double now)
         {
             var isPresent = IsPresent(now);
@@ -190,9 +199,25 @@ namespace Reprise
             node.RestsUntil = now + asked;
             node.Turn = node.RestsUntil + (failure == Failure.Refused ? 0 : Limits.Shunned);
 
-            if (IsStranger(node) || failure == Failure.Refused && AreMostInReach) informedAt = now;
+            var isStranger = IsStranger(node);
+            var isInformed = isStranger || failure == Failure.Refused && AreMostInReach;
+            // Only a node that serves the world can know that a session has ended.
+            if (isStranger && code == ErrorCode.SessionExpired) serving = serving.Concat(new[] { node.Url }).ToList();
             failures++;
-            asksStranger = now >= informedAt + Limits.StrangerWait;
+            // A stranger that is not there has said nothing of the world, and has cost no wait.
+            var isAbsent = isStranger && asksStranger && failure == Failure.Broken;
+            if (isAbsent && passedOver + 1 < Math.Min(known.Count(IsStranger), Limits.PromptTries))
+            {
+                passedOver++;
+                return;
+            }
+            if (isInformed)
+            {
+                informedAt = now;
+                asksStranger = false;
+                passedOver = 0;
+            }
+            asksStranger |= now >= informedAt + Limits.StrangerWait;
             if (failure == Failure.Silent) return;
             if (code == ErrorCode.Overloaded && !isPresent) exempt = Exempt.None;
             else exempt = isDenial ? Exempt.All : Exempt.FirstFew;

@@ -62,6 +62,7 @@ namespace Reprise
             if (node == null) return ready;
             // It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is.
             if (Attempts.Count == Limits.MaxAttempts) GiveUp(Attempts.Last(), Failure.Silent, null, now);
+            nodes.Dialled(now);
             Attempts.Add(open(node));
             return null;
         }

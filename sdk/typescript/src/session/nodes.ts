@@ -38,6 +38,8 @@ interface Search {
   /** When a stranger was last tried, or a node answered while most of the world's were in reach. */
   informedAt: number;
   asksStranger: boolean;
+  /** The strangers since then whose sockets have broken. */
+  passedOver: number;
 }
 
 export class Node {
@@ -133,6 +135,7 @@ export class Nodes {
       failures: 0,
       informedAt: now,
       asksStranger: false,
+      passedOver: 0,
     };
   }
 
@@ -173,6 +176,13 @@ export class Nodes {
     const isExempt = exempt === "all" || (exempt === "firstFew" && failures < PROMPT_TRIES);
     const mustWait = node.isTried || !isExempt;
     return [node, Math.max(node.restsUntil, mustWait ? backoffUntil : -Infinity)];
+  }
+
+  /** A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is settled now. */
+  dialled(now: number): void {
+    if (!this.#search || this.#serving.length !== 1) return;
+    const nextTry = now + Math.min(this.searchedFor(now), MAX_BACKOFF_MS);
+    this.#search.asksStranger ||= nextTry >= this.#search.informedAt + STRANGER_WAIT_MS;
   }
 
   get count(): number {
@@ -217,13 +227,27 @@ export class Nodes {
     [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
     node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
 
-    if (!this.#search) return;
-    if (this.#isStranger(node) || (refusal && this.#areMostInReach)) this.#search.informedAt = now;
-    this.#search.failures++;
-    this.#search.asksStranger = now >= this.#search.informedAt + STRANGER_WAIT_MS;
+    const isStranger = this.#isStranger(node);
+    const isInformed = isStranger || (refusal && this.#areMostInReach);
+    // Only a node that serves the world can know that a session has ended.
+    if (isStranger && refusal?.code === "session_expired") {
+      this.#serving = [...this.#serving, node.url];
+    }
+    const search = this.#search;
+    if (!search) return;
+    search.failures++;
+    // A stranger that is not there has said nothing of the world, and has cost no wait.
+    const isAbsent = isStranger && search.asksStranger && failure === "broken";
+    const strangers = this.#known.filter((it) => this.#isStranger(it)).length;
+    if (isAbsent && search.passedOver + 1 < Math.min(strangers, PROMPT_TRIES)) {
+      search.passedOver++;
+      return;
+    }
+    if (isInformed) [search.informedAt, search.asksStranger, search.passedOver] = [now, false, 0];
+    search.asksStranger ||= now >= search.informedAt + STRANGER_WAIT_MS;
     if (failure === "silent") return;
-    this.#search.backoffUntil = now + (exempt === "none" ? asked : 0) + backoff;
-    this.#search.exempt = exempt;
+    search.backoffUntil = now + (exempt === "none" ? asked : 0) + backoff;
+    search.exempt = exempt;
   }
 
   /** Whether every node has failed since then, or shortly before. */

@@ -111,6 +111,7 @@ export class Search {
   #dial(node: Node, now: number): void {
     const newest = this.#attempts[MAX_ATTEMPTS - 1];
     if (newest) this.giveUp(newest, "silent", now);
+    this.#nodes.dialled(now);
     this.#attempts.push(this.#open(node, now));
   }
 
