@@ -120,6 +120,11 @@ impl Simulation {
         serving.retain(|&it| it != stayer);
         (serving.iter()).for_each(|&it| self.sever(it, &but(&serving)));
         self.run_for(ms(500))?;
+        // While it still leads, it would tell the leaver of the move.
+        self.until("the stayer to miss the others", |it| {
+            let reaches = &it.machines[stayer.0 as usize - 1].reaches;
+            serving.iter().all(|it| !reaches.contains(&it.to_string()))
+        })?;
         self.mend(leaver, &[stayer]);
         self.until("the two to abandon it", |it| {
             it.fleet.deletions.has_ended(world)
