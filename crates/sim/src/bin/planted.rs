@@ -157,6 +157,7 @@ const DIRECTED: &[(&str, &str)] = &[
     ("grow-past-a-cap", "voter_out_of_memory"),
     ("keep-a-cap", "voter_out_of_memory"),
     ("heed-stale-view-change", "views_change_across_upgrades"),
+    ("load-leaks-events", "views_are_loaded_by_slow_jobs"),
     ("trust-old-acknowledgements", "acknowledger_is_wiped"),
     ("row-trusts-an-earlier-life", "acknowledger_is_wiped"),
     (

@@ -37,4 +37,16 @@ impl Simulation {
         }
         self.finish()
     }
+
+    /// Each view is read by a job, while the player's old one goes on being updated.
+    pub(super) fn views_are_loaded_by_slow_jobs(&mut self) -> Checked {
+        self.settings.tuning.inline_rows = 1;
+        self.play()?;
+        self.settings.longest_job_us = 200_000;
+        for _ in 0..300 {
+            self.keep_changing_views()?;
+            self.run_for(ms(10))?;
+        }
+        self.finish()
+    }
 }
