@@ -51,6 +51,8 @@ pub struct Status {
     pub grace: Duration,
     /// Whether they may stay in place of that, since the copy has lost touch with its peers only a moment ago.
     pub holds_players: bool,
+    /// Whether it refuses for want of a primary, and sees no sign that another node would do better.
+    pub awaits_primary: bool,
     /// Whether the refusal is one that waiting here is unlikely to end.
     pub is_cut_off: bool,
     /// Whether it answers local reads despite that refusal, since no other copy could do more.

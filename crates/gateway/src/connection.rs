@@ -132,7 +132,8 @@ impl Gateway {
         }
         let ticket = self.issue_ticket(slot);
         let listed = self.directory.world(&world);
-        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
+        let expires_at = self.now + self.process.config.tuning.request_timeout;
+        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, expires_at)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
             flow: FlowControl::default(),
@@ -491,10 +492,13 @@ impl Gateway {
         self.leases.end(ticket);
         self.planning.forget(ticket);
 
-        if let Stage::Greeting(greeting) = &mut stage
-            && let Some((world, abandon)) = greeting.abandon()
-        {
-            self.detach(world, ticket, abandon);
+        if let Stage::Greeting(greeting) = &mut stage {
+            if let Some(world) = greeting.held_for {
+                self.held_hellos.forget(world, slot);
+            }
+            if let Some((world, abandon)) = greeting.abandon() {
+                self.detach(world, ticket, abandon);
+            }
         }
         if let Stage::Playing(player) = stage {
             let Player {

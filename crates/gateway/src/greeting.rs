@@ -32,9 +32,12 @@ use super::view::View;
 use super::world_route::WorldRoute;
 
 pub(super) struct Greeting {
-    name: String,
+    pub name: String,
     address: Option<IpAddr>,
-    pub opened_at: Moment,
+    /// When the socket is closed, unless it has been welcomed.
+    pub expires_at: Moment,
+    /// The world for which its hello is [held](super::held_hellos), or once was.
+    pub held_for: Option<WorldId>,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
     /// Who said it.
@@ -72,18 +75,19 @@ fn admit_newcomer(
 }
 
 impl Greeting {
-    pub(super) fn new(name: String, address: Option<IpAddr>, now: Moment) -> Self {
+    pub(super) fn new(name: String, address: Option<IpAddr>, expires_at: Moment) -> Self {
         Self {
             name,
             address,
-            opened_at: now,
+            expires_at,
+            held_for: None,
             attach: None,
             bearer: None,
             account: None,
             has_awaited_module: false,
             may_call: false,
             world: None,
-            proposed_at: now,
+            proposed_at: Moment::default(),
             early_view: None,
         }
     }
@@ -94,6 +98,10 @@ impl Greeting {
 
     pub(super) fn identity(&self) -> Option<Identity> {
         self.bearer.as_ref().map(|bearer| bearer.identity)
+    }
+
+    pub(super) fn is_resuming(&self) -> bool {
+        (self.attach.as_ref()).is_some_and(|it| matches!(it.claim, Claim::Resume(_)))
     }
 
     /// Gives up the claim, if it is on its way. This copy may never execute it, as when its disk is
@@ -220,7 +228,7 @@ impl Gateway {
         if let Some(refusal) = route.refusal() {
             let node = self.process.config.node;
             return match self.directory.servers(world).any(|server| server == node) {
-                true => self.close(slot, refusal),
+                true => self.hold_or_refuse(slot, world, refusal),
                 false => self.send_elsewhere(slot, world),
             };
         }
@@ -242,8 +250,7 @@ impl Gateway {
             Ok(account) => greeting.account = account,
             Err(error) => return self.close(slot, error),
         }
-        let is_new =
-            (greeting.attach.as_ref()).is_some_and(|it| matches!(it.claim, Claim::Open { .. }));
+        let is_new = !greeting.is_resuming();
         let is_match = directory::match_of(self.directory.tables(), world).is_some();
         if is_new
             && !caller.is_administrator()

@@ -17,6 +17,7 @@ mod flow_control;
 mod forgetting;
 mod greeting;
 mod heartbeat;
+mod held_hellos;
 mod lag;
 mod leases;
 mod limits;
@@ -56,6 +57,7 @@ use slab::Slab;
 use self::client_drain::ClientDrain;
 use self::connection::Connection;
 use self::heartbeat::Heartbeats;
+use self::held_hellos::HeldHellos;
 use self::leases::Leases;
 use self::pacing::Rounds;
 use self::planning::Planning;
@@ -100,6 +102,7 @@ pub struct Gateway {
     late_worlds: lag::LateWorlds,
     unready: UnreadyCopies,
     spares: Spares,
+    held_hellos: HeldHellos,
 }
 
 #[derive(Default)]
@@ -234,6 +237,7 @@ impl Gateway {
             late_worlds: Default::default(),
             unready: UnreadyCopies::default(),
             spares: Spares::default(),
+            held_hellos: HeldHellos::default(),
         }
     }
 
@@ -320,6 +324,7 @@ impl Gateway {
         } else if is_back {
             self.propose_kept_calls(world);
         }
+        self.review_held_hellos(world, &status);
     }
 
     fn submit_proposals(&mut self) {

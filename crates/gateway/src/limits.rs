@@ -41,6 +41,10 @@ pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
 /// A player is invited nowhere for this many of `Tuning::peer_timeout` after their welcome. One who has
 /// just lost a node may still be waiting for their answers, and would have to start again.
 pub(crate) const LEAST_STAY_TIMEOUTS: u32 = 6;
+/// The hellos that a gateway holds for worlds without a primary. Any more are refused.
+pub(crate) const MAX_HELD_HELLOS: usize = 4096;
+/// How long it holds each.
+pub(crate) const MAX_HELLO_HOLD: Duration = Duration::from_secs(10);
 /// The pings in a row that a client may leave unanswered, each for a `Tuning::heartbeat_interval`.
 pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
 /// How late a client's check may be, if nothing wakes its gateway sooner.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use reprise_api::Route;
 use reprise_types::{ErrorCode, Moment, Position, WorldId};
 
 use super::connection::{Stage, too_slow};
@@ -80,11 +81,13 @@ impl Gateway {
                 is_waiting = true;
             }
             match &mut connection.stage {
-                Stage::Greeting(greeting) if now >= greeting.opened_at + tuning.request_timeout => {
-                    expired.push((
-                        slot,
-                        ErrorCode::Unavailable.because("signing in took too long"),
-                    ));
+                Stage::Greeting(greeting) if now >= greeting.expires_at => {
+                    let held_at = greeting
+                        .held_for
+                        .and_then(|it| self.routes.by_world.get(&it));
+                    let too_long = || ErrorCode::Unavailable.because("signing in took too long");
+                    let refusal = held_at.and_then(|route| route.refusal());
+                    expired.push((slot, refusal.unwrap_or_else(too_long)));
                 }
                 Stage::Greeting(greeting) => {
                     is_waiting = true;

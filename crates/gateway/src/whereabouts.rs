@@ -28,6 +28,7 @@ impl Gateway {
         self.requests.on_listed(&old, &self.directory, self.now);
         self.routes.may_have_deleted = true;
         self.expel_revoked(&old);
+        self.locate_spares();
         let (process, changed) = (self.process.clone(), self.directory.changed_worlds(&old));
         let routed = changed
             .iter()

@@ -350,6 +350,7 @@ fn asleep() -> Status {
         notice: Duration::ZERO,
         grace: Duration::ZERO,
         holds_players: false,
+        awaits_primary: false,
         is_cut_off: false,
         serves_local_reads: false,
         is_closed_elsewhere: false,

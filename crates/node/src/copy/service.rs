@@ -49,6 +49,8 @@ pub(crate) struct Service {
     leaderless_since: Option<Moment>,
     /// Whether all that cuts it off is that peers are out of reach or its disk is late, as on a node that is only full.
     is_out_of_touch: bool,
+    /// Whether it has no primary, though its disk works and no more than one of its world's voters is out of reach.
+    awaits_primary: bool,
     /// Since when that has kept it from serving.
     out_of_touch_since: Option<Moment>,
     /// Since when it has had a stalled disk, and no commit from a present primary.
@@ -170,6 +172,7 @@ impl Service {
             notice,
             grace: PASSING_TROUBLE * u32::from(may_pass),
             holds_players: holds_players && self.is_sound && may_pass,
+            awaits_primary: self.awaits_primary && is_cut_off && may_pass && role != Role::Stopped,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
@@ -295,7 +298,7 @@ impl Service {
 
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
     fn cut_off(&mut self, group: &Group, context: &mut Context<'_>) -> Option<String> {
-        self.is_out_of_touch = false;
+        (self.is_out_of_touch, self.awaits_primary) = (false, false);
         if let Some(reason) = second_history(group, context) {
             return Some(reason.to_owned());
         }
@@ -340,6 +343,7 @@ impl Service {
             ));
         }
         self.is_out_of_touch = true;
+        self.awaits_primary = group.primary().is_none() && obstacle != Some(Obstacle::Unreachable);
         let misses_its_voters =
             context.host.peers.misses_every_peer() && context.other_voters().next().is_some();
         match obstacle {

@@ -236,6 +236,108 @@ fn a_hold_that_has_turned_into_a_notice_lasts_until_the_copy_serves() {
     assert!(proposes(&back));
 }
 
+fn without_a_primary() -> Status {
+    Status {
+        role: Role::Replica,
+        primary: None,
+        refusal: Some(ErrorCode::Unavailable.because("it knows of no primary")),
+        awaits_primary: true,
+        ..asleep()
+    }
+}
+
+fn closings(effects: &[Effect]) -> usize {
+    let is_closing = |it: &&Effect| matches!(it, Effect::CloseClient(_));
+    effects.iter().filter(is_closing).count()
+}
+
+const RESUME: Claim = Claim::Resume(SessionId(1));
+
+#[test]
+fn a_returning_players_hello_waits_until_the_copy_has_a_primary_and_has_caught_up() {
+    let mut desk = Desk::new();
+    desk.hear(without_a_primary(), 0);
+    let held = desk.hello(Identity::guest(1), RESUME, 0);
+    assert_eq!(told(&held).pop(), Some(ServerMessage::CutOff(true)));
+    assert!(!proposes(&held) && closings(&held) == 0);
+
+    let behind = Status {
+        refusal: Some(ErrorCode::Unavailable.because("it is catching up")),
+        notice: Duration::from_secs(4),
+        ..asleep()
+    };
+    let waiting = desk.hear(behind, 9000);
+    assert!(!proposes(&waiting) && closings(&waiting) == 0);
+    assert_eq!(closings(&desk.hello(Identity::guest(2), RESUME, 9000)), 1);
+
+    let back = desk.hear(asleep(), 9900);
+    assert_eq!(told(&back), [ServerMessage::CutOff(false)]);
+    assert!(proposes(&back));
+    assert_eq!(closings(&desk.turn([], 14_000)), 0, "a welcome takes time");
+    assert_eq!(closings(&desk.turn([], 15_000)), 1);
+}
+
+#[test]
+fn no_newcomers_hello_is_held_and_of_the_rest_only_so_many_for_ten_seconds() {
+    let mut desk = Desk::new();
+    desk.hear(without_a_primary(), 0);
+    let hello = |desk: &mut Desk, claim, ms| closings(&desk.hello(Identity::guest(1), claim, ms));
+    assert_eq!(hello(&mut desk, Claim::Open { nonce: 1 }, 0), 1);
+    let refused: usize = (0..4100).map(|_| hello(&mut desk, RESUME, 0)).sum();
+    assert_eq!(refused, 4);
+
+    let expired = desk.turn([], 10_000);
+    assert_eq!(closings(&expired), 4096);
+    let reason = without_a_primary().refusal.map(ServerMessage::Closing);
+    assert_eq!(told(&expired).pop(), reason);
+    assert_eq!(hello(&mut desk, RESUME, 10_000), 0);
+}
+
+#[test]
+fn a_held_hello_is_refused_if_its_copy_stops_or_its_world_is_closed_meanwhile() {
+    let holding = || {
+        let mut desk = Desk::new();
+        desk.hear(without_a_primary(), 0);
+        desk.hello(Identity::guest(1), RESUME, 0);
+        desk
+    };
+    let stopped = Status {
+        role: Role::Stopped,
+        awaits_primary: false,
+        ..without_a_primary()
+    };
+    assert_eq!(closings(&holding().hear(stopped, 10)), 1);
+
+    let mut desk = holding();
+    let close = reprise_directory::set_access(WorldId(1), Some(Vec::new()));
+    let listed = ToGateway::Listed(directory_after(vec![close]));
+    desk.turn([GatewayEvent::Local(WorldId::DIRECTORY, listed)], 10);
+    let back = desk.hear(asleep(), 20);
+    assert!(!proposes(&back) && closings(&back) == 1);
+}
+
+/// A client that took it for one that serves would give up its place at another node.
+#[test]
+fn a_node_that_is_starting_says_that_it_refuses_until_its_copy_serves() {
+    let mut turn = new_gateway();
+    let mut is_refusing_after = |event| match told(&turn(event, at(0))).pop() {
+        Some(ServerMessage::Standing(standing)) => Some(standing.is_refusing),
+        _ => None,
+    };
+    let opened = GatewayEvent::Opened {
+        connection: ConnectionId(1),
+        world: "vale".into(),
+        address: None,
+        minor: NEWEST_MINOR,
+    };
+    let serves = |world| GatewayEvent::Local(world, ToGateway::Status(asleep()));
+
+    assert_eq!(is_refusing_after(opened), Some(true));
+    assert_eq!(is_refusing_after(listed()), None);
+    assert_eq!(is_refusing_after(serves(WorldId::DIRECTORY)), None);
+    assert_eq!(is_refusing_after(serves(WorldId(1))), Some(false));
+}
+
 #[test]
 fn long_ticks_shut_no_one_out_unless_they_queue() {
     let admits = |queued_ms, ran_ms| {

@@ -27,7 +27,7 @@ pub(super) struct Link {
     /// What that node has said before the hello.
     pub(super) standing: Standing,
     pub(super) cut_off_at: Option<Moment>,
-    phase: Phase,
+    pub(super) phase: Phase,
     /// What the node has offered.
     compression: Compression,
     decompressor: Decompressor,
@@ -119,6 +119,7 @@ impl Core {
         let is_owed = link.phase != Phase::Welcomed || awaits_much || self.calls.are_waiting();
         let is_catching_up = awaits_much || !self.view.is_live() || self.calls.are_in_doubt();
         self.watch.set_owed(is_owed, is_catching_up, now);
+        self.watch.is_cut_off = link.cut_off_at.is_some();
         self.clock.round_trip = self.watch.round_trip;
 
         match self.watch.poll(now) {

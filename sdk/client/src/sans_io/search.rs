@@ -67,8 +67,11 @@ impl Core {
             || is_invited && attempt.standing.is_refusing
     }
 
+    /// A link whose hello is only being held has no view that would be worth waiting for.
     fn cut_off_until(&self) -> Option<Moment> {
-        Some(self.link.as_ref()?.cut_off_at? + self.watch.cut_off_wait())
+        let link = self.link.as_ref()?;
+        let wait = self.watch.cut_off_wait() * u32::from(link.phase == Phase::Welcomed);
+        Some(link.cut_off_at? + wait)
     }
 
     /// From when a socket is better than the link that the client has, if it is going to be.

@@ -38,6 +38,8 @@ pub(super) struct Watch {
     owed_since: Option<Moment>,
     /// Whether something is owed that may be large, or that an earlier link did not see through.
     is_catching_up: bool,
+    /// Whether the node has said that it can answer nothing for now. The client is then looking for another already.
+    pub(super) is_cut_off: bool,
     /// When the client pinged, if it has heard nothing since.
     pinged_at: Option<Moment>,
     /// Since when that ping has been overdue.
@@ -69,6 +71,7 @@ impl Watch {
             arriving_since: None,
             owed_since: None,
             is_catching_up: true,
+            is_cut_off: false,
             pinged_at: None,
             doubted_at: None,
             excuses: 0,
@@ -167,7 +170,8 @@ impl Watch {
         let wait = self.stretched(self.usual(self.patience.ping_after));
         let idle = self.heard_at + self.patience.idle.max(wait);
         let owed = |since: Moment| since.max(self.heard_at) + wait;
-        (self.owed_since).map_or(idle, |since| owed(since).min(idle) + self.queueing())
+        let owed_since = self.owed_since.filter(|_| !self.is_cut_off);
+        owed_since.map_or(idle, |since| owed(since).min(idle) + self.queueing())
     }
 
     /// A call crosses a full network's queues more often than a ping, and a ping for each would keep them full.

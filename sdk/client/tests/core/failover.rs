@@ -205,6 +205,54 @@ fn a_node_that_keeps_being_cut_off_for_a_moment_costs_one_socket() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_is_not_pinged_for_the_answers_that_it_owes() {
+    let mut stage = playing(0);
+    stage.call();
+    stage.hear(ServerMessage::CutOff(true));
+    stage.forget();
+    assert_eq!(time_until(&mut stage, |it| !it.sent.is_empty()), 700);
+
+    answer_pings(&mut stage, 0, 1);
+    stage.hear(ServerMessage::CutOff(false));
+    assert!(time_until(&mut stage, |it| !it.sent.is_empty()) < 700);
+}
+
+/// A client that has been made patient by a false alarm, has lost its node, and whose hello another is holding.
+fn with_its_hello_held() -> Stage {
+    let mut stage = playing(0);
+    patience(&mut stage);
+    stage.hear(ServerMessage::Pong);
+    stage.core.handle_closed(LinkId(1));
+    stage.poll();
+    stage.introduce(stage.link.unwrap(), refusing());
+    stage.hear(ServerMessage::CutOff(true));
+    stage
+}
+
+#[test]
+fn a_client_whose_hello_is_held_asks_another_node_at_once_and_moves_if_that_serves() {
+    let mut stage = with_its_hello_held();
+    let other = spare(&stage);
+    stage.introduce(other, Standing::default());
+    assert_eq!((stage.core.link(), stage.sockets.len()), (Some(other), 1));
+}
+
+#[test]
+fn a_client_whose_hello_is_held_keeps_its_sockets_until_it_is_welcomed() {
+    let mut stage = with_its_hello_held();
+    let held = stage.link;
+    stage.introduce(spare(&stage), refusing());
+    patience(&mut stage);
+    stage.introduce(spare(&stage), refusing());
+    answer_pings(&mut stage, 0, 4000);
+    assert_eq!(stage.dialled.len(), 5);
+
+    stage.hear(ServerMessage::CutOff(false));
+    stage.welcome(10);
+    assert_eq!(stage.sockets, Vec::from_iter(held));
+}
+
+#[test]
 fn a_node_that_answers_pings_or_is_sending_a_large_frame_is_kept() {
     let mut stage = Stage::connected();
     stage.call();

@@ -42,7 +42,9 @@ namespace Reprise
         public Link Tend(Link link, double now)
         {
             var wasNeeded = needsLink;
-            needsLink = link == null || watch.IsInDoubt || link.CutOffAt + watch.CutOffWait <= now;
+            // A link whose hello is only being held has no view that would be worth waiting for.
+            var cutOffWait = link?.Phase == Phase.Welcomed ? watch.CutOffWait : 0;
+            needsLink = link == null || watch.IsInDoubt || link.CutOffAt + cutOffWait <= now;
             if (!needsLink && !wasNeeded && invitedTo == null && Attempts.Count == 0) return null;
 
             foreach (var attempt in Attempts.ToArray())

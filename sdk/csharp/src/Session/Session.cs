@@ -375,6 +375,7 @@ namespace Reprise
             var awaitsMuch = View.IsWaiting || Queries.AreWaiting;
             var isOwed = link.Phase != Phase.Welcomed || awaitsMuch || Calls.AreWaiting;
             watch.SetOwed(isOwed, awaitsMuch || !View.IsLive || Calls.AreInDoubt, Now);
+            watch.IsCutOff = link.CutOffAt.HasValue;
             var alarm = watch.Poll(Now);
             if (alarm == Alarm.Ping)
             {

@@ -42,6 +42,9 @@ namespace Reprise
 
         public Watch(Options patience) { this.patience = patience; }
 
+        /// <summary>Whether the node has said that it can answer nothing for now. The client is then looking for another already.</summary>
+        public bool IsCutOff { get; set; }
+
         public double? RoundTrip => roundTrip;
 
         public bool IsInDoubt => doubtedAt.HasValue;
@@ -165,7 +168,7 @@ namespace Reprise
             if (pingedAt.HasValue) return pingedAt.Value + Math.Max(AnswerWait, Math.Min(spent, Limits.MaxStall));
             var wait = Stretched(Usual(patience.PingAfterMs));
             var idle = heardAt + Math.Max(patience.IdleMs, wait);
-            return owedSince.HasValue ? Math.Min(Math.Max(owedSince.Value, heardAt) + wait, idle) + Queueing : idle;
+            return owedSince.HasValue && !IsCutOff ? Math.Min(Math.Max(owedSince.Value, heardAt) + wait, idle) + Queueing : idle;
         }
 
         /// <summary>A call crosses a full network's queues more often than a ping, and a ping for each would keep them full.</summary>

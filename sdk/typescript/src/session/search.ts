@@ -62,8 +62,10 @@ export class Search {
     return Math.min(...each, cutOff, this.#nextDial(link)?.[1] ?? Infinity);
   }
 
+  /** A link whose hello is only being held has no view that would be worth waiting for. */
   #cutOffUntil(link: Link | undefined): number {
-    return (link?.cutOffAt ?? Infinity) + this.#watch.cutOffWait;
+    const wait = link?.phase === "welcomed" ? this.#watch.cutOffWait : 0;
+    return (link?.cutOffAt ?? Infinity) + wait;
   }
 
   /** From when a socket is better than the link that the client has. */

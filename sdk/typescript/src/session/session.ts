@@ -189,6 +189,7 @@ export class Session {
     const awaitsMuch = view.isWaiting || queries.areWaiting;
     const isOwed = link.phase !== "welcomed" || awaitsMuch || calls.areWaiting;
     this.#watch.setOwed(isOwed, awaitsMuch || !view.isLive || calls.areInDoubt, now);
+    this.#watch.isCutOff = link.cutOffAt !== Infinity;
 
     const alarm = this.#watch.poll(now);
     if (alarm === "ping") {

@@ -38,6 +38,8 @@ export interface Patience {
 const USUAL_PATIENCE: Patience = { pingAfterMs: 80, leaveAfterMs: 120, idleMs: 700 };
 
 export class Watch {
+  /** Whether the node has said that it can answer nothing for now. The client is then looking for another already. */
+  isCutOff = false;
   readonly #patience: Patience;
   /** What the waits are multiplied by, after false alarms. */
   #stretch = 1;
@@ -77,7 +79,7 @@ export class Watch {
     this.#calmSince = this.#heardAt = this.#owedSince = now;
     this.#probedAt = this.#arrivingSince = this.#pingedAt = this.#doubtedAt = undefined;
     this.#probes = this.#excuses = 0;
-    this.#isCatchingUp = true;
+    [this.#isCatchingUp, this.isCutOff] = [true, false];
     this.#keepaliveAt = now + KEEPALIVE_MS;
   }
 
@@ -153,7 +155,7 @@ export class Watch {
     }
     const wait = this.#stretched(this.#usual(this.#patience.pingAfterMs));
     const idle = this.#heardAt + Math.max(this.#patience.idleMs, wait);
-    if (this.#owedSince === undefined) return idle;
+    if (this.#owedSince === undefined || this.isCutOff) return idle;
     return Math.min(Math.max(this.#owedSince, this.#heardAt) + wait, idle) + this.#queueing;
   }
 
