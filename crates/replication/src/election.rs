@@ -81,6 +81,7 @@ impl Group {
             Some(_) => {
                 (self.election.campaign_at, self.election.failures) = (None, 0);
                 self.recovery.barred_until = Moment::default();
+                self.recovery.lately_heard.clear();
             }
         }
         if self.is_primary() && !is_willing {

@@ -88,7 +88,7 @@ impl Group {
     fn is_last_hope(&self, host: &impl Host) -> bool {
         let likely = host.likely_voters();
         let is_ruled_out = |node| match self.hello_from(node).filter(|_| host.is_up(node)) {
-            Some(hello) => hello.primary.is_none(),
+            Some(hello) => hello.primary.is_none() && self.recovery.lately_heard.contains(&node),
             None if node == self.life.node || host.is_lost(node) => true,
             // The directory may be behind, so a node that is within reach must speak for itself.
             None => !likely.contains(&node) && self.has_no_copy(node, host),

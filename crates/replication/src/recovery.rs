@@ -28,6 +28,9 @@ pub(crate) struct Recovery {
     votes: BTreeMap<NodeId, VoterId>,
     /// The latest from each node, and the life that said it.
     pub hellos: BTreeMap<NodeId, (VoterId, Hello)>,
+    /// The nodes that have said hello since this copy last had a primary. One that finds a primary tells no one, so
+    /// an older hello says nothing of whether it has one now.
+    pub lately_heard: BTreeSet<NodeId>,
     /// When a lone voter's word that it is barred from leading grows old.
     pub barred_until: Moment,
     /// The nodes that have said that they have no copy, and nothing since.
@@ -51,6 +54,7 @@ impl Recovery {
             ballot: Default::default(),
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
+            lately_heard: BTreeSet::new(),
             barred_until: Moment::default(),
             without_copy: BTreeSet::new(),
             displaced: None,
@@ -311,6 +315,7 @@ impl Group {
         }
         self.learn_commit(hello.commit);
         self.recovery.hellos.insert(from.node, (from, hello));
+        self.recovery.lately_heard.insert(from.node);
     }
 
     /// A node that has left may be the only one to know that it has. It cannot lead, and if its log is the

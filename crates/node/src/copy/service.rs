@@ -61,7 +61,7 @@ pub(crate) struct Service {
     is_stopped: bool,
     /// Whether the world has stopped because it may lack acknowledged entries.
     is_incomplete: bool,
-    /// Whether that has been reported.
+    /// Whether it says so. It does only if the directory lists the world, which may otherwise have been deleted.
     has_raised_alarm: bool,
     /// Whether it has served, and nothing but sleep and the want of a quorum has troubled it since.
     is_sound: bool,
@@ -218,7 +218,7 @@ impl Service {
     ) -> Option<&'a str> {
         let stopped = second_history(group, context);
         let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
-        stopped.or(self.is_incomplete.then(|| match has_one_seat(group) {
+        stopped.or(self.has_raised_alarm.then(|| match has_one_seat(group) {
             true => INCOMPLETE_ALONE,
             false => INCOMPLETE,
         }))

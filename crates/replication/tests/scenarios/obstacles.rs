@@ -128,3 +128,18 @@ fn a_node_that_once_had_no_copy_is_asked_again_when_it_has_a_new_process() {
     cluster['c'].group.forget(node('b'));
     assert_eq!(cluster.obstacle('c'), None);
 }
+
+/// What `a` and `b` last said to `c` is from before the first election, and the copy that showed it to be behind has gone.
+#[test]
+fn no_loss_is_advised_on_hellos_from_before_the_last_primary() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.connect("abd c");
+    cluster.commit("ore");
+    cluster.connect("ab cd");
+
+    (cluster.lossy).extend("ab".chars().flat_map(|it| [('c', it), (it, 'c')]));
+    cluster.split("abc");
+    cluster.assert_never(|it| it.obstacle('c') == Some(Obstacle::Incomplete));
+}

@@ -43,6 +43,32 @@ impl Simulation {
         self.finish()
     }
 
+    /// The voter returns, and its peers have no copy. It cannot read the directory yet, and must advise no loss.
+    pub(super) fn deleted_while_a_voter_is_away(&mut self) -> Checked {
+        let (world, [a, b, away]) = self.play_apart_from_the_directory()?;
+        self.switch_off(away);
+        self.until_deleted(world)?;
+        self.until("the others to forget the world", |it| {
+            !it.remembers(a, world) && !it.remembers(b, world)
+        })?;
+        self.switch_on(away)?;
+        self.inflict(Fault::HungExecutor(WorldId::DIRECTORY), away, NEVER);
+        for _ in 0..30 {
+            self.run_for(ms(100))?;
+            let process = self.machine(away).process.as_ref();
+            let copies = process.map(|it| it.replicator().inventory().copies);
+            let mut refusals = copies.into_iter().flatten().filter_map(|it| it.refusal);
+            require!(
+                Promise::Upkeep,
+                !refusals.any(|it| it.contains("--accept-loss")),
+                "node {away} advises a loss, though no disk has been harmed"
+            );
+        }
+        self.release_hung_actors();
+        self.until_forgotten(world)?;
+        self.finish()
+    }
+
     pub(super) fn deleted_from_full_disks(&mut self) -> Checked {
         let (world, _) = self.play_apart_from_the_directory()?;
         self.until("the newest revision", |it| {
