@@ -75,6 +75,15 @@ struct Calm {
     reply_p99_ms: f64,
 }
 
+fn node_link(packets_per_s: Option<f64>) -> Link {
+    Link {
+        delay: NODE_DELAY,
+        packets_per_s,
+        queue: QUEUE,
+        ..Link::default()
+    }
+}
+
 impl Site {
     fn open(options: &Options, size: &Size, client: Language, seed: u64) -> Result<Self> {
         ensure!(
@@ -135,13 +144,18 @@ impl Site {
 
     /// Sets the limit on every node's packets.
     fn cap(&self, packets_per_s: Option<f64>) -> Result<()> {
-        let link = Link {
-            delay: NODE_DELAY,
-            packets_per_s,
-            queue: QUEUE,
+        let link = node_link(packets_per_s);
+        (1..self.players_host()).try_for_each(|host| self.network.set(host, link))
+    }
+
+    /// Kills a node, whose host then answers nothing.
+    fn cut_power(&mut self, node: usize) -> Result<()> {
+        let silent = Link {
+            loss: 1.0,
             ..Link::default()
         };
-        (1..self.players_host()).try_for_each(|host| self.network.set(host, link))
+        self.network.set(node + 1, silent)?;
+        self.venue.nodes()?.kill(node)
     }
 
     /// Has more players arrive at random over some time. Their rooms are dealt among the worlds.

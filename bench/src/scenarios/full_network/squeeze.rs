@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use reprise_harness::Link;
+use reprise_types::Moment;
 
 use super::{Site, Size};
 use crate::findings::Findings;
@@ -22,12 +22,16 @@ const FLEET_NODES: usize = 6;
 const FLEET_WORLDS: u32 = 30;
 const FLEET_ROOM: f64 = 1.2;
 const SQUEEZE: Duration = Duration::from_secs(5);
+/// Two nodes of three then have a little more than all the players need.
+const REBOOT_ROOM: f64 = 2.0;
+const BETWEEN_FAULTS: Duration = Duration::from_secs(8);
+const DOWNTIME: Duration = Duration::from_secs(6);
 const SLICE: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub(crate) struct Plan {
-    /// Runs only this half
-    #[arg(long, value_parser = ["world", "fleet"])]
+    /// Runs only this part. A reboot beside a lost machine is run only when asked for
+    #[arg(long, value_parser = ["world", "fleet", "reboot"])]
     only: Option<String>,
     /// The one world's caps, in percent of what it needs
     #[arg(long, value_delimiter = ',', default_value = "80,60")]
@@ -45,10 +49,14 @@ impl Plan {
             self.client
         );
         let mut report = Report::new(title, seed, Findings::default(), 0.0);
-        if self.only.as_deref() != Some("fleet") {
+        let only = self.only.as_deref();
+        if only == Some("reboot") {
+            reboot_beside_a_loss(options, self, players, seed, &mut report)?;
+        }
+        if only.is_none_or(|it| it == "world") {
             squeeze_a_world(options, self, players, seed, &mut report)?;
         }
-        if self.only.as_deref() != Some("world") {
+        if only.is_none_or(|it| it == "fleet") {
             upset_a_fleet(options, self, players, seed, &mut report)?;
         }
         let p99_ms = report.get("reply_p99_ms_at_60");
@@ -153,12 +161,7 @@ fn upset_a_fleet(
     let relieved = site.watch(length(options))..clock::now();
 
     eprintln!("Losing a machine");
-    let silent = Link {
-        loss: 1.0,
-        ..Link::default()
-    };
-    site.network.set(FLEET_NODES, silent)?;
-    site.venue.nodes()?.kill(FLEET_NODES - 1)?;
+    site.cut_power(FLEET_NODES - 1)?;
     let bereaved = site.watch(length(options))..clock::now();
     site.watch(LAST_CALLS);
     report.add_findings(&site.finish()?);
@@ -195,6 +198,52 @@ fn upset_a_fleet(
         ("relieved", relieved),
         ("one lost", bereaved),
     ] {
+        tally.describe(phase, &window, SLICE, report);
+    }
+    Ok(())
+}
+
+/// The worlds have two voters left, and stand still until the rebooted one is back.
+fn reboot_beside_a_loss(
+    options: &Options,
+    plan: &Plan,
+    players: u32,
+    seed: u64,
+    report: &mut Report,
+) -> Result<()> {
+    let size = Size {
+        nodes: 3,
+        most_nodes: 3,
+        worlds: FLEET_WORLDS,
+        most_players: players,
+    };
+    let mut site = Site::open(options, &size, plan.client, seed)?;
+    let calm = site.begin(players)?;
+    let cap = Some(calm.packets_per_s * REBOOT_ROOM);
+    site.cap(cap)?;
+
+    eprintln!("Losing a machine, and rebooting another");
+    site.cut_power(2)?;
+    site.watch(BETWEEN_FAULTS);
+    site.cut_power(1)?;
+    site.venue.nodes()?.erase_mark(1)?;
+    let down = site.watch(DOWNTIME)..clock::now();
+    site.network.set(2, super::node_link(cap))?;
+    site.venue.nodes()?.launch(1, &[])?;
+    let back = site.watch(length(options))..clock::now();
+    report.add_findings(&site.finish()?);
+
+    report.heading("30 worlds on three nodes, of which one is lost and one is away for 6 s");
+    let (tally, outage) = (&site.tally, down.start..back.end);
+    let meaning = "that the busiest node needs";
+    report.add("reboot_packets_per_s", calm.packets_per_s, meaning);
+    let waits = tally.replies(&outage, Moment(i64::MAX));
+    report.add("worst_gap_ms", waits.percentile_ms(100.0), "");
+    let meaning =
+        "from the node's start until each second's reply p99 is within twice the calm one";
+    let recovery_s = tally.recovery_s(&back, calm.reply_p99_ms);
+    report.add("recovery_s", recovery_s, meaning);
+    for (phase, window) in [("down", down), ("back", back)] {
         tally.describe(phase, &window, SLICE, report);
     }
     Ok(())

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use reprise_harness::Link;
 use reprise_types::Moment;
 
 use super::{Site, Size};
@@ -100,13 +99,8 @@ impl Plan {
 /// Returns the stretch whose waits are put down to it.
 fn lose_zone(site: &mut Site) -> Result<Window> {
     eprintln!("Losing a zone");
-    let silent = Link {
-        loss: 1.0,
-        ..Link::default()
-    };
     let start = clock::now();
-    site.network.set(NODES, silent)?;
-    site.venue.nodes()?.kill(NODES - 1)?;
+    site.cut_power(NODES - 1)?;
     site.watch(ZONE_LOSS * 3);
     Ok(start - Duration::from_secs(1)..start + ZONE_LOSS)
 }
