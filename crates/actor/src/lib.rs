@@ -83,7 +83,8 @@ pub use request::{
 pub use rope::Rope;
 pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples};
 pub use status::{
-    ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, OUT_OF_ROOM, Remains, Role, Status,
+    ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, HelloPolicy, OUT_OF_ROOM, Remains,
+    Role, Status,
 };
 pub use tally::{Tallied, Tally};
 pub use ticket::{MAX_SLOTS, Ticket};

@@ -51,8 +51,8 @@ pub struct Status {
     pub grace: Duration,
     /// Whether they may stay in place of that, since the copy has lost touch with its peers only a moment ago.
     pub holds_players: bool,
-    /// Whether it refuses for want of a primary, and sees no sign that another node would do better.
-    pub awaits_primary: bool,
+    /// What becomes of the hellos of players who come back while it refuses.
+    pub hellos: HelloPolicy,
     /// Whether the refusal is one that waiting here is unlikely to end.
     pub is_cut_off: bool,
     /// Whether it answers local reads despite that refusal, since no other copy could do more.
@@ -74,6 +74,17 @@ pub struct Status {
     pub is_outrun: bool,
     /// `None` if this copy archives nothing.
     pub archive: Option<Box<ArchiveStatus>>,
+}
+
+/// Whether a copy that refuses clients has their hellos wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HelloPolicy {
+    /// It has no primary, and sees no sign that another node would do better.
+    Hold,
+    /// It may serve soon, so those that are waiting stay. New ones had better try another node.
+    KeepHeld,
+    /// It has stopped, is far behind, or is going away.
+    Refuse,
 }
 
 /// What a copy knows of its world's archive.

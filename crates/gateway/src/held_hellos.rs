@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Role, Status};
+use reprise_actor::{HelloPolicy, Status};
 use reprise_types::probe::reached;
 use reprise_types::protocol::{NEWEST_MINOR, ServerMessage};
 use reprise_types::{Error, WorldId};
@@ -30,7 +30,7 @@ impl Gateway {
     pub(super) fn hold_or_refuse(&mut self, slot: usize, world: WorldId, refusal: Error) {
         let status = self.routes.get(world).status.as_ref();
         let connection = &mut self.connections[slot];
-        let may_hold = status.is_some_and(|it| it.awaits_primary)
+        let may_hold = status.is_some_and(|it| it.hellos == HelloPolicy::Hold)
             && connection.minor >= NEWEST_MINOR
             && self.held_hellos.0.len() < MAX_HELD_HELLOS;
         match &mut connection.stage {
@@ -48,11 +48,12 @@ impl Gateway {
 
     /// A hold goes on while the copy catches up with its new primary.
     pub(super) fn review_held_hellos(&mut self, world: WorldId, status: &Status) {
-        if status.refusal.is_some() && status.role != Role::Stopped {
+        if status.refusal.is_some() && status.hellos != HelloPolicy::Refuse {
             return;
         }
         let of_world = (world, 0)..=(world, usize::MAX);
         let held = self.held_hellos.0.extract_if(of_world, |_| true);
+        // Each turn of the loop can close only its own connection.
         for (_, slot) in held.collect::<Vec<_>>() {
             if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
                 greeting.expires_at = self.now + self.process.config.tuning.request_timeout;

@@ -16,9 +16,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, CatalogVersion, ConnectionId, DirectorySnapshot, Done, Effect, ExecutorEvent,
-    GatewayEvent, GatewayId, Now, RecoveryRequest, ReplicatorEvent, Request, RequestKind, Role,
-    StateGeneration, Status, Ticket, ToExecutor, ToGateway, ToReplicator, Tuning,
-    UnauditedDirectory,
+    GatewayEvent, GatewayId, HelloPolicy, Now, RecoveryRequest, ReplicatorEvent, Request,
+    RequestKind, Role, StateGeneration, Status, Ticket, ToExecutor, ToGateway, ToReplicator,
+    Tuning, UnauditedDirectory,
 };
 use reprise_directory::{Duty, Newcomer, Template, calls, set_template};
 use reprise_node::Gateway;
@@ -350,7 +350,7 @@ fn asleep() -> Status {
         notice: Duration::ZERO,
         grace: Duration::ZERO,
         holds_players: false,
-        awaits_primary: false,
+        hellos: HelloPolicy::KeepHeld,
         is_cut_off: false,
         serves_local_reads: false,
         is_closed_elsewhere: false,

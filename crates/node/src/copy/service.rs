@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{
-    CLOSED_ELSEWHERE, ENDED, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role, Status,
-    TWO_HISTORIES, ToGateway, WORLD_HAS_TWO_HISTORIES,
+    CLOSED_ELSEWHERE, ENDED, HelloPolicy, INCOMPLETE, INCOMPLETE_ALONE, OUT_OF_ROOM, Report, Role,
+    Status, TWO_HISTORIES, ToGateway, WORLD_HAS_TWO_HISTORIES,
 };
 use reprise_replication::{Group, Obstacle};
 use reprise_types::membership::LEAST_SEATS;
@@ -164,6 +164,12 @@ impl Service {
         let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
         let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
+        let hellos = match may_pass && role != Role::Stopped && parts.lifecycle.explain().is_none()
+        {
+            true if self.awaits_primary && is_cut_off => HelloPolicy::Hold,
+            true => HelloPolicy::KeepHeld,
+            false => HelloPolicy::Refuse,
+        };
         let status = Status {
             role,
             epoch: group.epoch(),
@@ -172,7 +178,7 @@ impl Service {
             notice,
             grace: PASSING_TROUBLE * u32::from(may_pass),
             holds_players: holds_players && self.is_sound && may_pass,
-            awaits_primary: self.awaits_primary && is_cut_off && may_pass && role != Role::Stopped,
+            hellos,
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),

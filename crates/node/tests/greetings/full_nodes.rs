@@ -1,6 +1,7 @@
 //! A gateway on a full network repeats nothing that may only be queueing, and keeps its room for those who are inside.
 
 use reprise_actor::Advance;
+use reprise_types::input::Attach;
 use reprise_types::protocol::{NEWEST_MINOR, ServerMessage};
 use reprise_types::{Sequence, SessionId};
 use reprise_world::{Notice, NoticeBody};
@@ -72,26 +73,22 @@ impl Desk {
         let mut desk = Self::new();
         desk.turn([catalog_of(1)], 0);
         let effects = desk.hello(Identity::guest(1), Claim::Open { nonce: 1 }, 0);
-        let to = orders(&effects).find_map(|order| match order {
-            ToReplicator::Propose(inputs) => match inputs[0].input()?.as_ref() {
-                Input::Attach(attach) => Some(attach.origin),
-                _ => None,
-            },
-            _ => None,
-        });
         let body = NoticeBody::Attached {
             session: SessionId(1),
             attachment: 1,
             position: Position(1),
         };
-        let to = to.expect("the claim is proposed");
+        desk.notify(claim_among(&effects).origin, body, 0);
+        desk
+    }
+
+    fn notify(&mut self, to: Origin, body: NoticeBody, ms: i64) -> Vec<Effect> {
         let advance = Advance {
             notices: vec![Notice { to, body }],
-            ..advance(0, 0, 0)
+            ..advance(ms, 0, 0)
         };
         let news = ToGateway::Advanced(advance.into());
-        desk.turn([GatewayEvent::Local(WorldId(1), news)], 0);
-        desk
+        self.turn([GatewayEvent::Local(WorldId(1), news)], ms)
     }
 
     fn hear(&mut self, status: Status, ms: i64) -> Vec<Effect> {
@@ -131,6 +128,17 @@ fn orders(effects: &[Effect]) -> impl Iterator<Item = &ToReplicator> {
         Effect::Replicator(ReplicatorEvent::Local(WorldId(1), order)) => Some(order),
         _ => None,
     })
+}
+
+fn claim_among(effects: &[Effect]) -> Attach {
+    let claim = orders(effects).find_map(|order| match order {
+        ToReplicator::Propose(inputs) => match inputs[0].input()?.as_ref() {
+            Input::Attach(attach) => Some((**attach).clone()),
+            _ => None,
+        },
+        _ => None,
+    });
+    claim.expect("the claim is proposed")
 }
 
 fn proposes(effects: &[Effect]) -> bool {
@@ -241,7 +249,7 @@ fn without_a_primary() -> Status {
         role: Role::Replica,
         primary: None,
         refusal: Some(ErrorCode::Unavailable.because("it knows of no primary")),
-        awaits_primary: true,
+        hellos: HelloPolicy::Hold,
         ..asleep()
     }
 }
@@ -294,26 +302,40 @@ fn no_newcomers_hello_is_held_and_of_the_rest_only_so_many_for_ten_seconds() {
 }
 
 #[test]
-fn a_held_hello_is_refused_if_its_copy_stops_or_its_world_is_closed_meanwhile() {
+fn a_held_hello_is_refused_if_its_node_is_leaving_or_its_world_is_closed_meanwhile() {
     let holding = || {
         let mut desk = Desk::new();
         desk.hear(without_a_primary(), 0);
         desk.hello(Identity::guest(1), RESUME, 0);
+        desk.hello(Identity::guest(2), RESUME, 0);
         desk
     };
-    let stopped = Status {
-        role: Role::Stopped,
-        awaits_primary: false,
+    let leaving = Status {
+        hellos: HelloPolicy::Refuse,
         ..without_a_primary()
     };
-    assert_eq!(closings(&holding().hear(stopped, 10)), 1);
+    assert_eq!(closings(&holding().hear(leaving, 10)), 2);
 
     let mut desk = holding();
     let close = reprise_directory::set_access(WorldId(1), Some(Vec::new()));
     let listed = ToGateway::Listed(directory_after(vec![close]));
     desk.turn([GatewayEvent::Local(WorldId::DIRECTORY, listed)], 10);
     let back = desk.hear(asleep(), 20);
-    assert!(!proposes(&back) && closings(&back) == 1);
+    assert!(!proposes(&back) && closings(&back) == 2);
+}
+
+/// The client has gone to another node, and this one has yet to see its socket close.
+#[test]
+fn a_held_hello_that_a_newer_connection_has_overtaken_takes_nothing_from_that() {
+    let mut desk = Desk::new();
+    desk.hear(without_a_primary(), 0);
+    desk.hello(Identity::guest(1), RESUME, 0);
+    let attach = claim_among(&desk.hear(asleep(), 9000));
+    assert_eq!(attach.attachment, 1, "the world refuses it by this number");
+
+    let body = NoticeBody::Rejected(ErrorCode::Superseded.because("it has moved"));
+    let effects = desk.notify(attach.origin, body, 9000);
+    assert!(closings(&effects) == 1 && !proposes(&effects));
 }
 
 /// A client that took it for one that serves would give up its place at another node.
