@@ -39,8 +39,9 @@ const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 
 /// A copy that can still serve its players waits this long before the first must go, since a brief stall is over by then.
 const PASSING_TROUBLE: Duration = Duration::from_millis(500);
-/// How long a copy that has lost touch with its peers keeps its players' sockets.
-const LONGEST_HOLD: Duration = Duration::from_secs(5);
+/// How long a copy that has lost touch with its peers keeps its players' sockets. It outlasts a quick reboot of its
+/// only partner.
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Service {

@@ -191,20 +191,30 @@ impl Nodes {
 
     /// The node to try next, and the time before which it should be left alone. It is one that
     /// the client has a socket to only if there is no other.
-    pub(super) fn next(&self, is_in_use: impl Fn(&str) -> bool) -> Option<(&str, Option<Moment>)> {
+    ///
+    /// A node that `is_refusing` on an open socket will say when that ends, so another would only cost it a handshake.
+    /// That is not so of a proxy, whose next socket may go to another node.
+    pub(super) fn next(
+        &self,
+        is_in_use: impl Fn(&str) -> bool,
+        is_refusing: impl Fn(&str) -> bool,
+    ) -> Option<(&str, Option<Moment>)> {
         let search = self.search.as_ref()?;
+        let is_awaited = |node: &Node| self.serving.contains(&node.url) && is_refusing(&node.url);
         let is_wanted = |node: &Node| {
             search.exempt == Exempt::All || self.is_stranger(node) == search.asks_stranger
         };
         let rank = |node: &Node| {
             (
                 !is_wanted(node),
+                is_awaited(node),
                 is_in_use(&node.url),
                 node.turn,
                 node.lot.to_bits(),
             )
         };
-        let node = self.open().min_by_key(|node| rank(node))?;
+        let node = self.open().min_by_key(|node| rank(node));
+        let node = node.filter(|it| !is_awaited(it))?;
         let must_wait = match search.exempt {
             Exempt::None => true,
             Exempt::FirstFew => node.is_tried || search.failures >= PROMPT_TRIES,

@@ -118,7 +118,14 @@ impl Core {
 
     fn next_node(&self) -> Option<(&str, Option<Moment>)> {
         let links = || self.link.iter().chain(&self.attempts);
-        self.nodes.next(|url| links().any(|it| it.url == url))
+        let refuses = |it: &Link| match it.phase {
+            Phase::Attempted => it.standing.is_refusing,
+            _ => it.cut_off_at.is_some() && !self.watch.is_in_doubt(),
+        };
+        self.nodes.next(
+            |url| links().any(|it| it.url == url),
+            |url| links().any(|it| it.url == url && refuses(it)),
+        )
     }
 
     /// It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is.

@@ -253,6 +253,24 @@ fn a_client_whose_hello_is_held_keeps_its_sockets_until_it_is_welcomed() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_is_not_dialled_again_while_the_others_are_silent() {
+    let mut stage = playing(0);
+    stage.hear(ServerMessage::CutOff(true));
+    answer_pings(&mut stage, 0, 10_000);
+    assert!(stage.dialled.len() > 5);
+    assert_eq!(stage.dialled.iter().filter(|it| *it == "a").count(), 1);
+}
+
+#[test]
+fn a_proxy_whose_node_is_cut_off_is_dialled_again() {
+    let mut stage = Stage::dialling(Config::new(["proxy"]));
+    stage.introduce(LinkId(1), Standing::default());
+    stage.welcome(10);
+    stage.hear(ServerMessage::CutOff(true));
+    assert_eq!(stage.dialled, ["proxy", "proxy"]);
+}
+
+#[test]
 fn a_node_that_answers_pings_or_is_sending_a_large_frame_is_kept() {
     let mut stage = Stage::connected();
     stage.call();

@@ -100,13 +100,23 @@ namespace Reprise
 
         public int Count => known.Count;
 
-        /// <summary>The node to try next. It is one that the client has a socket to only if there is no other.</summary>
-        public Node Next(Func<string, bool> isInUse) => known.Where(node => !IsHidden(node))
-            .OrderBy(node => exempt != Exempt.All && IsStranger(node) != asksStranger)
-            .ThenBy(node => isInUse(node.Url))
-            .ThenBy(node => node.Turn)
-            .ThenBy(node => node.Lot)
-            .First();
+        /// <summary>
+        /// The node to try next, or null. It is one that the client has a socket to only if there is no other.
+        /// A node that is refusing on an open socket will say when that ends, so another would only cost it a handshake.
+        /// That is not so of a proxy, whose next socket may go to another node.
+        /// </summary>
+        public Node Next(Func<string, bool> isInUse, Func<string, bool> isRefusing)
+        {
+            Func<Node, bool> isAwaited = node => serving.Contains(node.Url) && isRefusing(node.Url);
+            var best = known.Where(node => !IsHidden(node))
+                .OrderBy(node => exempt != Exempt.All && IsStranger(node) != asksStranger)
+                .ThenBy(isAwaited)
+                .ThenBy(node => isInUse(node.Url))
+                .ThenBy(node => node.Turn)
+                .ThenBy(node => node.Lot)
+                .First();
+            return isAwaited(best) ? null : best;
+        }
 
         /// <summary>The time before which a node should be left alone.</summary>
         public double RestsUntil(Node node)

@@ -93,6 +93,7 @@ namespace Reprise
             if (newest == null && invitedTo != null) return invitedTo;
             if (!needsLink) return null;
             var node = NextNode(link);
+            if (node == null) return null;
             if (newest != null)
             {
                 var isFull = Attempts.Count == Limits.MaxAttempts && newest.Phase != Phase.Opening;
@@ -102,7 +103,10 @@ namespace Reprise
             return nodes.RestsUntil(node) <= now ? node : null;
         }
 
-        public Node NextNode(Link link) => nodes.Next(url => link?.Node.Url == url || Attempts.Any(it => it.Node.Url == url));
+        public Node NextNode(Link link) => nodes.Next(
+            url => link?.Node.Url == url || Attempts.Any(it => it.Node.Url == url),
+            url => link?.Node.Url == url && link.CutOffAt.HasValue && !watch.IsInDoubt
+                || Attempts.Any(it => it.Node.Url == url && it.Standing.IsRefusing));
 
         public void GiveUp(Link attempt, Failure failure, RepriseException refusal, double now)
         {

@@ -171,7 +171,8 @@ namespace Reprise
         {
             lastFailure = reason.Message;
             if (reason.Code != ErrorCode.Overloaded || link != null) return;
-            var retryIn = Math.Max(nodes.RestsUntil(search.NextNode(null)) - Now, 0);
+            var next = search.NextNode(null);
+            var retryIn = next == null ? 0 : Math.Max(nodes.RestsUntil(next) - Now, 0);
             if (Waiting(reason, retryIn)) giveUpAt = Now + retryIn + Limits.ConnectTimeout;
         }
 

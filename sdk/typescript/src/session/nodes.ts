@@ -164,13 +164,20 @@ export class Nodes {
   /**
    * The node to try next, and the time before which it should be left alone. It is one that the client
    * has a socket to only if there is no other.
+   *
+   * A node that is `refusing` on an open socket will say when that ends, so another would only cost it a
+   * handshake. That is not so of a proxy, whose next socket may go to another node.
    */
-  next(inUse: string[]): [Node, number] | undefined {
+  next(inUse: string[], refusing: string[]): [Node, number] | undefined {
     if (!this.#search) return undefined;
     const { backoffUntil, exempt, failures, asksStranger } = this.#search;
     const open = this.#known.filter((node) => !this.#isHidden(node));
     const wanted = prefer(open, (it) => exempt === "all" || this.#isStranger(it) === asksStranger);
-    const node = prefer(wanted, (it) => !inUse.includes(it.url)).reduce((best, it) =>
+    const free = wanted.filter(
+      ({ url }) => !this.#serving.includes(url) || !refusing.includes(url),
+    );
+    if (free.length === 0) return undefined;
+    const node = prefer(free, (it) => !inUse.includes(it.url)).reduce((best, it) =>
       (it.turn === best.turn ? it.lot < best.lot : it.turn < best.turn) ? it : best,
     );
     const isExempt = exempt === "all" || (exempt === "firstFew" && failures < PROMPT_TRIES);

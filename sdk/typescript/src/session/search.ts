@@ -106,7 +106,10 @@ export class Search {
 
   nextNode(link?: Link): [Node, number] | undefined {
     const links = link ? [link, ...this.#attempts] : this.#attempts;
-    return this.#nodes.next(links.map((it) => it.node.url));
+    const refuses = (it: Link) =>
+      it === link ? it.cutOffAt !== Infinity && !this.#watch.isInDoubt : it.isRefusing;
+    const urls = (some: Link[]) => some.map((it) => it.node.url);
+    return this.#nodes.next(urls(links), urls(links.filter(refuses)));
   }
 
   /** It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is. */
