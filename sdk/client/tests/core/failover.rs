@@ -261,6 +261,19 @@ fn a_node_that_is_cut_off_is_not_dialled_again_while_the_others_are_silent() {
     assert_eq!(stage.dialled.iter().filter(|it| *it == "a").count(), 1);
 }
 
+/// No link is cut off for long, since its node ends the hold.
+#[test]
+fn a_spare_that_has_refused_and_then_lost_its_power_is_given_up_with_the_link() {
+    let mut stage = playing(0);
+    stage.hear(ServerMessage::CutOff(true));
+    let stale = spare(&stage);
+    stage.introduce(stale, refusing());
+    answer_pings(&mut stage, 0, 10_000);
+
+    stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+    assert!(time_until(&mut stage, |it| !it.sockets.contains(&stale)) < 6000);
+}
+
 #[test]
 fn a_proxy_whose_node_is_cut_off_is_dialled_again() {
     let mut stage = Stage::dialling(Config::new(["proxy"]));
@@ -566,6 +579,22 @@ fn one_node_that_keeps_refusing_does_not_keep_a_client_from_asking_where_the_wor
         }
         time_until(&mut stage, |it| it.link.is_some());
     }
+}
+
+#[test]
+fn one_node_that_holds_the_client_does_not_keep_it_from_asking_where_the_world_is() {
+    let mut stage = redirected();
+    while stage.url_of(stage.link.unwrap()) != "a" {
+        stage.core.handle_closed(stage.link.unwrap());
+        stage.poll();
+        time_until(&mut stage, |it| it.link.is_some());
+    }
+    stage.introduce(stage.link.unwrap(), Standing::default());
+    stage.welcome(10);
+
+    stage.hear(ServerMessage::CutOff(true));
+    answer_pings(&mut stage, 0, 15_000);
+    assert!(strangers_tried(&stage) > 1, "{:?}", stage.dialled);
 }
 
 /// As when a world has grown onto other nodes since, and its first has a full disk.
