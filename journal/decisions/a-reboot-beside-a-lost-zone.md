@@ -37,7 +37,7 @@ These are single runs on different hosts, but none shows a gain. A primary seats
 ## What stands in the way
 
 The longest waits at the reboot were still 15 to 22 s. A survivor must take 4,000 more players over TLS, and ten seconds of their calls, while it already serves 3,500. Clients that are refused dial again each second, which cost the survivor a whole core.
-A refused client could keep its socket until the copy serves, as one that was already connected does.
+A refused client [now keeps its socket](waiting-out-a-reboot.md) until the copy serves.
 
 No design meets 2 s here. The world has one voter of three until the machine is back, and no real machine reboots so quickly. That would take five voters.
 

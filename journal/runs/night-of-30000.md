@@ -70,5 +70,5 @@ That is about 850 players for each core that the nodes used. One call in the sec
 - **The zone's loss itself holds some players for 6 s.** Ten thousand must make a TLS connection and resume on eight nodes whose tunnels are three quarters full. It was not profiled.
 - **A node's cost hardly follows its calls.** At a quarter of the pace it took 33 cores for 35. Ticks, matches and writes to watchers make up the rest.
 - **A match takes 650 ms to make here,** and about 25 on one quiet machine. It is some twenty hops in a row, each behind a queue.
-- In the third night a returning node, whose primary was the starved one, logged that 123 of its copies had stopped and might need `--accept-loss`. They went on by themselves, so the advice was wrong. It is not mended.
+- In the third night a returning node, whose primary was the starved one, logged that 123 of its copies had stopped and might need `--accept-loss`. They went on by themselves, so the advice was wrong. [Two causes are mended](../decisions/advice-on-evidence.md).
 - Watchers are slowed to 500 ms in the rollout, on nodes with three idle cores.
