@@ -165,12 +165,7 @@ impl Service {
         let holds_players = self.holds_players(refusal.is_some(), cut_off.is_some(), context);
         self.awaits_clocks = refusal.is_none() && context.awaits_clocks();
         let refusal = refusal.or(self.awaits_clocks.then(|| UNCONFIRMED_OUTAGE.to_owned()));
-        let hellos = match may_pass && role != Role::Stopped && parts.lifecycle.explain().is_none()
-        {
-            true if self.awaits_primary && is_cut_off => HelloPolicy::Hold,
-            true => HelloPolicy::KeepHeld,
-            false => HelloPolicy::Refuse,
-        };
+        let may_serve = may_pass && role != Role::Stopped && parts.lifecycle.explain().is_none();
         let status = Status {
             role,
             epoch: group.epoch(),
@@ -179,7 +174,7 @@ impl Service {
             notice,
             grace: PASSING_TROUBLE * u32::from(may_pass),
             holds_players: holds_players && self.is_sound && may_pass,
-            hellos,
+            hellos: self.hello_policy(may_serve, is_cut_off),
             is_cut_off: is_cut_off || self.awaits_clocks,
             serves_local_reads: is_cut_off && self.is_sound && self.is_world_waiting,
             is_closed_elsewhere: self.closed_as_of.is_some(),
@@ -195,6 +190,14 @@ impl Service {
         };
         self.meter(context).on_headway(headway(delivery, sleep));
         self.announce(status, context);
+    }
+
+    fn hello_policy(&self, may_serve: bool, is_cut_off: bool) -> HelloPolicy {
+        match may_serve {
+            true if self.awaits_primary && is_cut_off => HelloPolicy::Hold,
+            true => HelloPolicy::KeepHeld,
+            false => HelloPolicy::Refuse,
+        }
     }
 
     /// A hold begins when the copy loses touch, and goes on while it catches up.
