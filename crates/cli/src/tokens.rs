@@ -71,17 +71,14 @@ impl Tokens {
                 max_worlds,
                 cluster,
             } => {
-                let mut body = json!({
+                let body = json!({
                     "worlds": worlds,
                     "write": write,
+                    "reducers": reducers,
                     "ceiling_us": ceiling_us,
                     "quota_bytes": quota_mb.map(quota::in_bytes),
                     "max_worlds": max_worlds,
                 });
-                // A node of an earlier release refuses a field that it does not know.
-                if !reducers.is_empty() {
-                    body["reducers"] = reducers.into();
-                }
                 let body = body.to_string();
                 let advice = format!(
                     "it is safe to run the command again. If the name is then taken, and was free \

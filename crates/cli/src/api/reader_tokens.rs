@@ -70,10 +70,8 @@ impl Cluster {
                 Ok(mut answer) => {
                     serde_json::from_value(answer["tokens"].take()).unwrap_or_default()
                 }
-                // A node of an earlier release makes none, and no node does for a player.
-                Err(it) if it.is_not_found() || it.is_forbidden() => {
-                    [(url.to_owned(), None)].into()
-                }
+                // No node makes one for a player.
+                Err(it) if it.is_forbidden() => [(url.to_owned(), None)].into(),
                 Err(_) => continue,
             };
             let found = tokens.get(url).cloned();

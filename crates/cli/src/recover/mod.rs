@@ -270,9 +270,7 @@ impl Recover {
     /// Why a node that is running is missing from a survey. Nothing, if it may well be gone.
     fn obstacle(&self, url: &str, failure: &Refusal) -> Option<String> {
         if failure.is(ErrorCode::Unauthenticated) || failure.is_forbidden() {
-            return Some(format!(
-                "it refused: {failure}. If it is a reader of an earlier release, upgrade it"
-            ));
+            return Some(format!("it refused: {failure}"));
         }
         (failure.is_unasked() && self.cluster.probe(url, SURVEY_TIMEOUT))
             .then(|| "it was not asked, since no node that votes and answers lists it".to_owned())
