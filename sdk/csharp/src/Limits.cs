@@ -33,6 +33,10 @@ namespace Reprise
         public const double Stall = 500;
         /// <summary>How long a closed socket may go on sending.</summary>
         public const int Linger = 1000;
+        /// <summary>How long the process's exit waits for closed sockets and for requests to end.</summary>
+        public const int ExitWait = 2 * Linger;
+        /// <summary>On Mono it then waits until it has found the thread pool idle so many times in a row, or for so long.</summary>
+        public const int IdleLooks = 10, SettleWait = 500;
         /// <summary>After a failure the client waits for this part of the time that it has been looking for a node...</summary>
         public const double BackoffDivisor = 3;
         /// <summary>...within these.</summary>

@@ -22,7 +22,7 @@ namespace Reprise
         /// Makes a match from the template that the options name, unless it has one with this key. The options need a
         /// token. It gives the same options for the match, once that can be entered.
         /// </summary>
-        public static Task<Options> Create(Options template, string key) => Task.Run(async () =>
+        public static Task<Options> Create(Options template, string key) => Exit.WaitsFor(Task.Run(async () =>
         {
             var random = new Random(Guid.NewGuid().GetHashCode());
             foreach (var pause in PausesMs)
@@ -40,7 +40,7 @@ namespace Reprise
                 await Task.Delay(random.Next(pause / 2, pause));
             }
             return AskEach(template, key);
-        });
+        }));
 
         private static Options AskEach(Options template, string key)
         {

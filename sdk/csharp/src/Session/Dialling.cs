@@ -26,9 +26,11 @@ namespace Reprise
         private const int BufferBytes = 16 << 10;
         private const string AcceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
+        public static readonly bool IsMono = Type.GetType("Mono.Runtime") != null;
+
         public static async Task<WebSocket> Open(Uri url, CancellationToken stop)
         {
-            if (Type.GetType("Mono.Runtime") == null) return await OpenUsually(url, stop);
+            if (!IsMono) return await OpenUsually(url, stop);
             var socket = await Connect(url, stop);
             try
             {

@@ -38,10 +38,11 @@ namespace Reprise
         private readonly ConcurrentQueue<byte[]> outgoing = new ConcurrentQueue<byte[]>();
         private readonly SemaphoreSlim sendable = new SemaphoreSlim(0);
         private readonly CancellationTokenSource stop = new CancellationTokenSource();
+        private readonly Task running;
         private volatile SocketState state;
         private long bytesReceived;
 
-        public BackgroundSocket(Uri url) { Task.Run(() => Run(url)); }
+        public BackgroundSocket(Uri url) { running = Task.Run(() => Run(url)); }
 
         public SocketState State => state;
         public long BytesReceived => Interlocked.Read(ref bytesReceived);
@@ -63,6 +64,7 @@ namespace Reprise
         {
             Send(null);
             stop.CancelAfter(Limits.Linger);
+            Exit.WaitsFor(running);
         }
 
         private async Task Run(Uri url)

@@ -8,7 +8,7 @@ use std::process::Command;
 use reprise_types::{ErrorCode, wire};
 
 use super::world::{Figure, Sample};
-use crate::rig::{assert_says, built_once, repository, run};
+use crate::rig::{assert_says, built_once, output, repository, run};
 
 pub(super) fn typescript_player() -> Command {
     let folder = built_once("typescript-player", |folder| {
@@ -202,6 +202,13 @@ fn a_csharp_query_takes_no_step_after_its_limit_but_a_lower_limit() {
 }
 
 #[test]
+fn a_csharp_process_exits_only_once_a_socket_that_it_has_closed_has_ended() {
+    let printed = run_csharp("Leaving", &repository("sdk/csharp/src"));
+
+    assert_eq!(printed, "Closed\n");
+}
+
+#[test]
 fn a_csharp_query_is_refused_if_it_compares_a_payload_or_names_a_converted_column() {
     let printed = run_csharp("Refusals", &generate("csharp"));
 
@@ -237,8 +244,7 @@ fn a_rust_query_is_refused_if_it_compares_a_payload() {
 /// What one of the suite's programs prints, once it is compiled with all the source in a folder.
 fn run_csharp(name: &str, source: &Path) -> String {
     let folder = tempfile::tempdir().unwrap();
-    let printed = csharp_program(name, source, folder.path()).output();
-    String::from_utf8(printed.unwrap().stdout).unwrap()
+    output(&mut csharp_program(name, source, folder.path())).unwrap()
 }
 
 pub(super) fn csharp_program(name: &str, source: &Path, folder: &Path) -> Command {

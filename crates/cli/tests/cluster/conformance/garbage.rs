@@ -3,7 +3,7 @@
 use std::thread;
 
 use super::builds::{csharp_program, generate};
-use crate::rig::Stage;
+use crate::rig::{Stage, output};
 
 /// The object of one piece, on Mono.
 const ROW_BYTES: u64 = 48;
@@ -20,16 +20,14 @@ fn a_change_costs_csharp_only_its_row_and_not_that_if_rows_are_reused() {
     let mut program = csharp_program("Garbage", &generate("csharp"), folder.path());
     program.arg(&stage.urls[0]);
 
-    let watching = thread::spawn(move || program.output().unwrap());
+    let watching = thread::spawn(move || output(&mut program));
     while !watching.is_finished() {
         stage.rows("UPDATE piece SET worth = worth + 1, zone = zone + 1 WHERE tag > 0");
     }
 
-    // Mono's own shutdown sometimes crashes while a socket is closing, so the exit status says nothing.
-    let ended = watching.join().unwrap();
-    let [printed, thrown] = [&ended.stdout, &ended.stderr].map(|it| String::from_utf8_lossy(it));
-    let bytes = Vec::from_iter(printed.lines().map_while(|it| it.parse::<u64>().ok()));
-    assert_eq!(bytes.len(), 2, "{thrown}");
+    let printed = watching.join().unwrap().unwrap();
+    let bytes = Vec::from_iter(printed.lines().map(|it| it.parse::<u64>().unwrap()));
+    assert_eq!(bytes.len(), 2, "{printed}");
     assert!(
         bytes[0] <= ROW_BYTES + GOAL_BYTES && bytes[1] <= GOAL_BYTES,
         "{bytes:?}"
