@@ -181,6 +181,7 @@ fn a_page_of_history_that_never_comes_is_given_up_with_its_client_or_its_node() 
         stream
     };
     stage.set_variable(0, "HISTORIANS_OF", &folder.path().display().to_string());
+    stage.set_variable(0, "REPRISE_HISTORY_NICENESS", "");
     stage.kill_together(&[0]);
     stage.launch(0, &[]).unwrap();
     stage.wait_to_serve(0);
@@ -297,8 +298,7 @@ fn wait_for_hashes_through(stage: &Stage, folder: &TempDir, position: u64) {
     });
 }
 
-/// The page or its refusal. It waits however long that takes, since the child yields to every other process.
-/// The first node's own answer.
+/// The first node's own answer: the page or its refusal.
 fn page_to(stage: &Stage, to: u64) -> String {
     ask_for_page(stage, to, "Reprise-No-Forward: 1\r\n")
 }

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::process::{ExitStatus, Output, Stdio};
+use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -269,7 +270,7 @@ pub fn make_page_for_parent() -> anyhow::Result<()> {
     process::forbid_core_dumps()?;
     // A short log may make a large world. If memory runs out, this is to go before the node.
     process::die_first_without_memory();
-    process::lower_priority(TO_LOWEST_PRIORITY)?;
+    process::lower_priority(set_by_test("REPRISE_HISTORY_NICENESS").unwrap_or(TO_LOWEST_PRIORITY))?;
     let mut order = Vec::new();
     io::stdin().read_to_end(&mut order)?;
     let order = wire::decode(&order)?;
@@ -298,7 +299,9 @@ fn make_page(order: Order) -> anyhow::Result<()> {
         bucket: crate::open_bucket(&order.location)?,
         paths: Mutex::default(),
         bytes: AtomicU64::new(0),
-        limit: AtomicU64::new(ration()),
+        limit: AtomicU64::new(
+            set_by_test("REPRISE_HISTORY_BYTES").unwrap_or(MAX_HISTORY_PAGE_BYTES),
+        ),
     });
     let life = order.life.parse().ok().context("that is no life")?;
     let archive = Archive::new(bucket.clone(), &order.world, life);
@@ -340,11 +343,10 @@ fn make_page(order: Order) -> anyhow::Result<()> {
     show()
 }
 
-/// A test may lower it with `REPRISE_HISTORY_BYTES`, which a release build ignores.
-fn ration() -> u64 {
-    let given = std::env::var("REPRISE_HISTORY_BYTES").ok();
-    let given = given.filter(|_| cfg!(debug_assertions));
-    (given.and_then(|it| it.parse().ok())).unwrap_or(MAX_HISTORY_PAGE_BYTES)
+/// The value of a variable that a release build ignores.
+fn set_by_test<T: FromStr>(variable: &str) -> Option<T> {
+    let given = std::env::var(variable).ok();
+    given.filter(|_| cfg!(debug_assertions))?.parse().ok()
 }
 
 /// A bucket that gives out only so much, which bounds both the memory and the time of a replay.
