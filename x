@@ -235,8 +235,15 @@ always_checked='test(=the_first_seeds_keep_every_promise) | package(reprise-cli)
 never_checked='binary_id(reprise-sim::seeds) - test(=the_first_seeds_keep_every_promise) | binary_id(reprise-model::bounded)
     | binary_id(reprise-client::replay)'
 
+# Tests that would draw a seed are given one, so that no change is refused over a case that it has nothing to do with.
+# `./x nightly` and plain runs of nextest draw new ones.
+fix_seeds() {
+    export PROPTEST_RNG_SEED=1 PREDICTION_SEED=1
+}
+
 check() {
     local files package packages
+    fix_seeds
     have git jq || install_packages git jq
     prepare_lints
     prepare_nextest
@@ -267,6 +274,7 @@ run_checked_tests() {
 
 # The tests come last and alone, so that they have the cores and the last word.
 test_all() {
+    fix_seeds
     prepare_lints
     prepare_fuzz_targets
     echo "Building and linting, which takes some minutes the first time."
@@ -405,6 +413,8 @@ nightly() {
     echo "No part of nightly failed: ${parts[*]}"
 }
 
+with_proptest='package(/^reprise-(query|sandbox|snapshot|store|types|wal|world)$/)'
+
 # Each run has seeds that no earlier one had. A failure prints the command that repeats it.
 nightly_seeds() {
     local first=$(($(date +%s) * 1000))
@@ -414,6 +424,7 @@ nightly_seeds() {
     SCENARIO_SEEDS=${SCENARIO_SEEDS:-40} cargo nextest run --locked --workspace --test seeds every_directed_scenario
     RESTORE_SEEDS=$first..$((first + 30)) cargo nextest run --locked --workspace --test cluster restore_seeds
     REPRISE_FIRST_HISTORY=$first REPRISE_HISTORIES=20000 cargo nextest run --locked --workspace --test coins no_history
+    PROPTEST_RNG_SEED=$first cargo nextest run --locked --workspace --filterset "$with_proptest"
     planted sim --seeds "$first..$((first + ${NIGHTLY_SEEDS:-20000}))"
 }
 

@@ -12,9 +12,9 @@ export const { World, Interpolator } = await load("world.js");
 export const { default: predicted } = await load("predicted.js");
 export const options = { nodes: urls.split(","), world: name, WebSocket };
 
-const seed = Number(process.env.SEED ?? Math.floor(Math.random() * 2 ** 31));
+const seed = Number(process.env.PREDICTION_SEED ?? Math.floor(Math.random() * 2 ** 31));
 let state = seed;
-process.on("exit", (code) => code && console.error(`to draw the same calls, set SEED=${seed}`));
+process.on("exit", (code) => code && console.error(`for these calls, set PREDICTION_SEED=${seed}`));
 
 /** A whole number below this one. */
 export function below(end) {
