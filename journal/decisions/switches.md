@@ -20,4 +20,5 @@ These switches had no entry of their own. None has a measured gain.
 | `REPRISE_SABOTAGE` | Tests on real nodes can flip a bit or abort at a chosen call | It harms a copy. Release builds lack it |
 | `REPRISE_SKEW_FILE` | Such tests can set one node's clock wrong | A world's time never goes back. Release builds ignore it |
 | `REPRISE_HISTORY_BYTES` | A small world can reach the bound on a page of history | It only refuses more. Release builds ignore it |
+| `REPRISE_HISTORY_NICENESS` | A page of history does not starve beside other tests | A page should yield to play. Release builds ignore it |
 | `REPRISE_MODULES` | Tests share modules that were built once | A file there may be older than its source |
