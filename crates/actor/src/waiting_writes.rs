@@ -12,6 +12,8 @@ pub struct WaitingWrites {
     counts: Vec<Count>,
     /// The writes that each has made.
     made: Vec<Count>,
+    /// The percentage of the time that each has lately been awake for, with its worlds. Only the shell sets these.
+    awake: Vec<Count>,
     has_late_worlds: AtomicBool,
     /// Only the shell sets this.
     is_losing_packets: AtomicBool,
@@ -21,6 +23,8 @@ pub struct WaitingWrites {
     write_spacing_us: Count,
     /// In percent. Only the shell sets this.
     pressure: Count,
+    /// This too.
+    has_idle_cores: AtomicBool,
 }
 
 impl WaitingWrites {
@@ -29,11 +33,13 @@ impl WaitingWrites {
         Self {
             counts: (0..gateways).map(|_| Count::default()).collect(),
             made: (0..gateways).map(|_| Count::default()).collect(),
+            awake: (0..gateways).map(|_| Count::default()).collect(),
             has_late_worlds: AtomicBool::new(false),
             is_losing_packets: AtomicBool::new(false),
             is_batching: Count::default(),
             write_spacing_us: Count::default(),
             pressure: Count::default(),
+            has_idle_cores: AtomicBool::new(false),
         }
     }
 
@@ -57,6 +63,16 @@ impl WaitingWrites {
         self.pressure.set(pressure.percent());
     }
 
+    /// Whether the node could run more threads than it does. Pressure does not say, since one full part makes that.
+    pub fn has_idle_cores(&self) -> bool {
+        self.has_idle_cores.load(Relaxed)
+    }
+
+    /// Replaces that.
+    pub fn set_idle_cores(&self, has_some: bool) {
+        self.has_idle_cores.store(has_some, Relaxed);
+    }
+
     /// The least time between two writes of changes to one client, whatever rate its world has. It is zero unless
     /// the node is short of something.
     pub fn write_spacing(&self) -> Duration {
@@ -76,6 +92,16 @@ impl WaitingWrites {
     /// The sum of those.
     pub fn writes(&self) -> u64 {
         self.made.iter().map(Count::get).sum()
+    }
+
+    /// Replaces the share of the time that a gateway has lately been working, or waiting for a core.
+    pub fn set_awake_share(&self, gateway: GatewayId, share: f64) {
+        self.awake[usize::from(gateway.0)].set((share * 100.0) as u64);
+    }
+
+    /// Each gateway's, in order.
+    pub fn awake_shares(&self) -> impl Iterator<Item = f64> {
+        self.awake.iter().map(|it| it.get() as f64 / 100.0)
     }
 
     /// The changes of many worlds keep reaching a gateway late.

@@ -257,6 +257,10 @@ pub(crate) const MAX_EXILE: Duration = Duration::from_secs(10);
 pub(crate) const TURNS_PER_CRAMPED_PASS: Duration = Duration::from_millis(30);
 /// A gateway gets new worlds before the next one does until it has one part in this many of its full load.
 pub(crate) const GATEWAY_LOTS: usize = 12;
+/// On a node that is batching, a full gateway takes its worlds' sockets until it is this part of a full load ahead of another.
+pub(crate) const UNEVEN_LOAD_DIVISOR: usize = 2;
+/// On such a node, a gateway that is always awake has so many full loads beside its sockets.
+pub(crate) const AWAKE_LOADS: usize = 2;
 /// The places in the table of worlds' gateways. Worlds that share a place share a gateway.
 pub(crate) const WORLD_HOMES: usize = 4096;
 /// How often a shard considers whether to split, or to join another.
@@ -300,6 +304,10 @@ pub(crate) const NEED_LIFETIME: Duration = Duration::from_millis(1500);
 /// How idle the cores that the other threads share must be left for a stage to take one, and to keep it.
 pub(crate) const IDLE_SHARE_TO_TAKE: f64 = 0.15;
 pub(crate) const IDLE_SHARE_TO_KEEP: f64 = 0.06;
+/// A node that is batching has idle cores once a whole core, and this share of them all, is idle...
+pub(crate) const HEADROOM_SHARE: f64 = 0.2;
+/// ...and for as long as this much of that is.
+pub(crate) const HEADROOM_TO_KEEP: f64 = 0.6;
 /// However full they are, gateways keep their cores unless a foreground thread wants one for this share of the time.
 pub(crate) const PRESSING_THREAD_SHARE: f64 = 0.5;
 /// The other threads keep this many, and at least half of the node's, for as long as the gateways are among them...

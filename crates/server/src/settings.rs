@@ -23,6 +23,8 @@ use crate::{AddressLimits, FoundingNotes};
 pub struct Settings {
     /// What the actors are told.
     pub config: Config,
+    /// How many of the gateways take players while the node is not batching.
+    pub prompt_gateways: u8,
     /// The node's own folder, which is made if it is missing.
     pub data: PathBuf,
     /// Where the mark is kept. Without one, every start is treated like a reboot.

@@ -20,7 +20,7 @@ use crate::front::metrics::Gauges;
 use crate::limits;
 use crate::peers::{Credentials, Network, ReplicatorPart};
 use crate::runtime::code_cache::CodeCache;
-use crate::runtime::cores::Cores;
+use crate::runtime::cores::{Cores, headroom};
 use crate::runtime::executors::Executors;
 use crate::runtime::helpers::Helpers;
 use crate::runtime::jobs::{Jobs, Readers};
@@ -95,6 +95,7 @@ pub fn run(settings: Settings) -> Result<Exit> {
             reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
         }
     });
+    tokio.spawn(headroom::keep_measuring(addresses.waiting_writes.clone()));
     tokio.spawn(ballast.keep_filled());
     tokio.spawn(disk::keep_last_time(crash_record.clone(), data.clone()));
     tokio.spawn(disk::keep_leads(crash_record, data.clone()));

@@ -4,6 +4,7 @@ mod address;
 mod archive;
 mod cgroups;
 mod file;
+mod gateways;
 mod join;
 mod logging;
 mod machine;
@@ -29,6 +30,7 @@ use reprise_types::NodeId;
 
 use self::archive::ArchiveFlags;
 pub(crate) use self::file::read_arguments;
+use self::gateways::Gateways;
 use self::join::Joined;
 pub(crate) use self::join::list_reader;
 use self::logging::LogFormat;
@@ -38,14 +40,8 @@ use crate::api::{Cluster, path_step};
 use crate::fleet::Nodes;
 use crate::output::Output;
 
-/// A gateway for every so many cores, unless the operator chooses.
-const CORES_PER_GATEWAY: usize = 2;
 /// On fewer, the jobs that run calls ahead of a replay would take their time from that replay.
 const LEAST_CORES_FOR_SCOUTS: usize = 4;
-/// Up to this many, there is one for each core. Small worlds run beside their gateways, and are most of a fleet's work.
-const FEW_GATEWAYS: usize = 4;
-/// Beyond this many gateways, each is for twice as many cores, since every one hears of every world.
-const MANY_GATEWAYS: usize = 8;
 
 pub(crate) const MAX_OUTAGE_VARIABLE: &str = "REPRISE_MAX_OUTAGE_HOURS";
 
@@ -321,8 +317,13 @@ impl Node {
             mark_folder,
             restore_signs: self.machine.restore_signs(),
             data: self.data.clone(),
+            prompt_gateways: self.gateways().prompt,
             config,
         })
+    }
+
+    fn gateways(&self) -> Gateways {
+        (self.gateways).map_or_else(|| Gateways::for_cores(cores()), Gateways::exactly)
     }
 
     fn as_founder(&self) -> Result<(Member, Vec<Member>)> {
@@ -370,11 +371,7 @@ impl Node {
     }
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: NodeSecrets) -> Result<Config> {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let gateways = (cores.div_ceil(CORES_PER_GATEWAY)).max(cores.min(FEW_GATEWAYS));
-        let gateways =
-            u8::try_from(gateways.min(MANY_GATEWAYS).max(gateways / 2)).unwrap_or(u8::MAX);
-        let gateways = self.gateways.unwrap_or(gateways);
+        let gateways = self.gateways();
         Ok(Config {
             cluster: secrets.cluster,
             node,
@@ -394,11 +391,11 @@ impl Node {
                     (self.reader || self.every_world).then_some(node),
                 )?,
             },
-            gateways,
-            view_actors: self.view_actors.min(gateways),
+            gateways: gateways.all,
+            view_actors: self.view_actors.min(gateways.prompt),
             archiving: self.archive.open()?,
             allowed_http: self.allow_http.clone(),
-            tuning: self.tuning(cores),
+            tuning: self.tuning(cores()),
         })
     }
 
@@ -481,6 +478,10 @@ impl Node {
         }
         Some(folder)
     }
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn serve(settings: Settings) -> Result<Exit> {

@@ -5,8 +5,8 @@
 //! writes take much. While any of those lasts, the least time between two writes to a watcher grows. It then shrinks.
 //!
 //! Much else makes pings late, such as a host that takes processor time away, and fewer writes are no cure for that. So
-//! a queue does not count just after the node's own hold-up, lateness does not count once writes are few, and only a queue
-//! that lasts spaces writes so far that newcomers wait.
+//! a queue does not count just after the node's own hold-up, lateness does not count while cores idle or once writes are
+//! few, and only a queue that lasts spaces writes so far that newcomers wait.
 //!
 //! That alone would find the limit every few seconds, each time with a queue. So a node that meets it twice remembers
 //! how many writes it was making, and stays below that for a while.
@@ -37,6 +37,8 @@ pub(crate) struct Load {
     pub is_losing: bool,
     /// Whether it has just been held up for long enough to have made its own pings slow.
     pub was_held_up: bool,
+    /// If so, whichever part is late should use those, and the processors are no reason to slow any watcher.
+    pub has_idle_cores: bool,
     pub gateways: u8,
     /// How often it has ever written to a client, or `None` if it has too few players for that to matter.
     pub writes: Option<u64>,
@@ -78,6 +80,8 @@ struct Limit {
     lagged_at: Moment,
     /// How long the node keeps below it. One lag may be chance, and earns none.
     memory: Duration,
+    /// Whether a queue or a loss has had a part in it. If not, it holds only while no core is idle.
+    is_networks: bool,
 }
 
 impl Limit {
@@ -89,13 +93,15 @@ impl Limit {
                 && (it.memory.is_zero()
                     || writes_per_s > it.writes_per_s * WRITE_LIMIT_SHARE.sqrt())
         };
-        let memory = (earlier.filter(is_confirmed)).map_or(Duration::ZERO, |it| {
+        let earlier = earlier.filter(is_confirmed);
+        let memory = earlier.map_or(Duration::ZERO, |it| {
             (it.memory * 2).clamp(shortest, longest)
         });
         Self {
             writes_per_s,
             lagged_at: now,
             memory,
+            is_networks: earlier.is_some_and(|it| it.is_networks),
         }
     }
 
@@ -145,6 +151,10 @@ impl Congestion {
         let is_queueing = self.queued_periods > 0;
         self.is_networks =
             !self.spacing.is_zero() && (self.is_networks || is_queueing || is_losing);
+        if let Some(limit) = &mut self.limit {
+            limit.is_networks |= self.is_networks;
+        }
+        self.limit = (self.limit).filter(|it| it.is_networks || !load.has_idle_cores);
         Some(self.applied()).filter(|&it| it != before)
     }
 
@@ -158,7 +168,7 @@ impl Congestion {
         let cheap_per_s = f64::from(tuning.cheap_writes_per_s) * f64::from(load.gateways);
         let is_strained = self.period.is_strained
             || load.is_losing
-            || load.is_late && self.writes_per_s >= cheap_per_s;
+            || load.is_late && !load.has_idle_cores && self.writes_per_s >= cheap_per_s;
         let (length, period) = (
             now.since(self.period.began_at),
             tuning.ping_interval * PINGS_PER_PERIOD,
@@ -383,6 +393,7 @@ mod tests {
                 is_late: true,
                 is_losing: was_held_up && turn % 50 < 20,
                 was_held_up,
+                has_idle_cores: false,
                 gateways: 4,
                 writes: Some(writes as u64),
             };
@@ -439,6 +450,36 @@ mod tests {
             let now = Moment(0) + tuning.ping_interval * turn;
             assert_eq!(congestion.review(Duration::ZERO, load, &tuning, now), None);
         }
+    }
+
+    /// A node lags twice as its players arrive, and then has idle cores for eight seconds. Returns its spacing then.
+    fn spacing_once_cores_idle(loses_packets: bool, stays_late: bool) -> Duration {
+        let (mut congestion, tuning, mut writes) = (Congestion::default(), Tuning::default(), 0.0);
+        for turn in 0..850 {
+            let spacing_s = congestion.applied().as_secs_f64().max(1.0 / 30.0);
+            writes += f64::from(3000 + turn * 10) * (2.0 + 1.0 / spacing_s) / 50.0;
+            let lags = (100..110).contains(&turn) || (400..410).contains(&turn);
+            let has_idle_cores = turn >= 450;
+            let load = Load {
+                is_late: lags || has_idle_cores && stays_late,
+                is_losing: lags && loses_packets,
+                has_idle_cores,
+                gateways: 4,
+                writes: Some(writes as u64),
+                ..Load::default()
+            };
+            let now = Moment(0) + tuning.ping_interval * turn;
+            congestion.review(Duration::ZERO, load, &tuning, now);
+            assert!(turn != 449 || !congestion.spacing().is_zero());
+        }
+        congestion.spacing()
+    }
+
+    #[test]
+    fn idle_cores_end_the_spacing_that_lateness_called_for_but_not_the_networks() {
+        assert_eq!(spacing_once_cores_idle(false, false), Duration::ZERO);
+        assert_eq!(spacing_once_cores_idle(false, true), Duration::ZERO);
+        assert!(spacing_once_cores_idle(true, false) > Duration::ZERO);
     }
 
     #[test]

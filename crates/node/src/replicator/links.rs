@@ -441,12 +441,13 @@ impl Replicator {
         let is_crowded = process.entrance.is_crowded(tuning);
         // A node with one busy world paces that world's watchers by its own lag.
         let is_late = (node.take_late_worlds() || is_late) && node.is_batching();
-        // With processor time to spare, it is late for some reason that fewer writes would not cure.
+        // With no part full, it is late for some reason that fewer writes would not cure.
         let is_late = is_late && node.pressure().is_full();
         let load = Load {
             is_late: is_late && is_crowded,
             is_losing: node.is_losing_packets() && is_crowded,
             was_held_up,
+            has_idle_cores: node.has_idle_cores(),
             gateways: process.config.gateways,
             writes: is_crowded.then(|| node.writes()),
         };

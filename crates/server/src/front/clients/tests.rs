@@ -77,15 +77,19 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         wants_pieces: false,
         minor: 0,
         early: Bytes::new(),
-        seat: crate::front::http::Seats::new(Arc::new(WaitingWrites::new(1)), &Default::default())
-            .take(
-                "world",
-                Arc::new(tokio::sync::RwLock::new(()))
-                    .try_read_owned()
-                    .unwrap(),
-                Arc::new(crate::front::address_limiter::Visit::unlimited()),
-            )
-            .1,
+        seat: crate::front::http::Seats::new(
+            Arc::new(WaitingWrites::new(1)),
+            1,
+            &Default::default(),
+        )
+        .take(
+            "world",
+            Arc::new(tokio::sync::RwLock::new(()))
+                .try_read_owned()
+                .unwrap(),
+            Arc::new(crate::front::address_limiter::Visit::unlimited()),
+        )
+        .1,
     };
     server.connections.add(upgraded, &server.reactor);
     assert!(matches!(server.next(), GatewayEvent::Opened { .. }));

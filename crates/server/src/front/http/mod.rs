@@ -116,7 +116,11 @@ impl Front {
         sockets: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            seats: Seats::new(threads.waiting_writes.clone(), &settings.config.tuning),
+            seats: Seats::new(
+                threads.waiting_writes.clone(),
+                settings.prompt_gateways,
+                &settings.config.tuning,
+            ),
             answers: Answers::new(threads.unsent.clone()),
             threads,
             gauges,

@@ -10,6 +10,10 @@
 //!
 //! A world's sockets all go to one gateway while that has room, so that the world can run on its shard.
 //! Worlds are shared out in small lots, since a gateway is the least that one shard can hand to another.
+//!
+//! A node that is batching has many worlds, and shares them evenly among all its gateways. A small world costs more for
+//! each player than a large one, so the time that a gateway is awake counts in place of its writes. Scattering a world
+//! would only add work, so a gateway has room, however full it is, until it is well ahead of the emptiest.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
@@ -20,7 +24,7 @@ use reprise_node::{Tuning, WaitingWrites};
 
 use super::Pass;
 use crate::front::address_limiter::Visit;
-use crate::limits::{GATEWAY_LOTS, WORLD_HOMES};
+use crate::limits::{AWAKE_LOADS, GATEWAY_LOTS, UNEVEN_LOAD_DIVISOR, WORLD_HOMES};
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
@@ -34,6 +38,8 @@ pub(crate) struct Seats {
     /// For each gateway, something that each of its seats holds.
     sockets: Vec<Arc<()>>,
     waiting_writes: Arc<WaitingWrites>,
+    /// How many of them are used while the node is not batching.
+    prompt_gateways: usize,
     full_load: usize,
     /// The first gateway of each world that has seats, by the hash of its name.
     homes: Mutex<Vec<Weak<usize>>>,
@@ -47,10 +53,15 @@ impl Seat {
 }
 
 impl Seats {
-    pub(crate) fn new(waiting_writes: Arc<WaitingWrites>, tuning: &Tuning) -> Self {
+    pub(crate) fn new(
+        waiting_writes: Arc<WaitingWrites>,
+        prompt_gateways: u8,
+        tuning: &Tuning,
+    ) -> Self {
         Self {
             sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
             waiting_writes,
+            prompt_gateways: prompt_gateways.into(),
             homes: Mutex::new((0..WORLD_HOMES).map(|_| Weak::new()).collect()),
             hasher: RandomState::new(),
             full_load: tuning.write_delay.div_duration_f64(tuning.write_gap) as usize,
@@ -59,15 +70,49 @@ impl Seats {
 
     /// The first gateway from `first` on whose load is less than `limit`, or else the one with the least load.
     fn choose(&self, first: usize, limit: usize) -> usize {
-        let gateways = self.sockets.iter().zip(self.waiting_writes.counts());
-        let loads = gateways.map(|(sockets, waiting)| Arc::strong_count(sockets) + waiting);
-        let best = (loads.enumerate()).min_by_key(|&(it, load)| (limit.max(load), it < first));
+        let loads = self.loads().enumerate();
+        let best = loads.min_by_key(|&(it, load)| (limit.max(load), it < first));
         best.expect("there is a gateway").0
+    }
+
+    /// Those of the gateways that are in use.
+    fn loads(&self) -> impl Iterator<Item = usize> {
+        let node = &self.waiting_writes;
+        let is_batching = node.is_batching();
+        let work = move |(waiting, awake): (usize, f64)| match is_batching {
+            true => (awake * self.full_load as f64) as usize * AWAKE_LOADS,
+            false => waiting,
+        };
+        let work = node.counts().zip(node.awake_shares()).map(work);
+        let in_use = if is_batching {
+            usize::MAX
+        } else {
+            self.prompt_gateways
+        };
+        let gateways = self.sockets.iter().zip(work).take(in_use);
+        gateways.map(|(sockets, work)| Arc::strong_count(sockets) + work)
+    }
+
+    /// The load up to which a world's sockets go to its own gateway.
+    fn room(&self) -> usize {
+        match self.waiting_writes.is_batching() {
+            true => {
+                let least = self.loads().min().unwrap_or(0);
+                (least + self.full_load / UNEVEN_LOAD_DIVISOR).max(self.full_load)
+            }
+            false => self.full_load,
+        }
+    }
+
+    /// The load up to which a gateway gets new worlds before the next. Time awake weighs more than waiting writes do.
+    fn lot(&self) -> usize {
+        let weight = 1 + AWAKE_LOADS * usize::from(self.waiting_writes.is_batching());
+        self.full_load * weight / GATEWAY_LOTS
     }
 
     fn home(&self, world: &str) -> Arc<usize> {
         let known = &mut self.homes.lock()[self.hasher.hash_one(world) as usize % WORLD_HOMES];
-        let choose = || Arc::new(self.choose(0, self.full_load / GATEWAY_LOTS));
+        let choose = || Arc::new(self.choose(0, self.lot()));
         let home = known.upgrade().unwrap_or_else(choose);
         *known = Arc::downgrade(&home);
         home
@@ -75,7 +120,7 @@ impl Seats {
 
     pub(crate) fn take(&self, world: &str, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
         let _home = self.home(world);
-        let gateway = self.choose(*_home, self.full_load);
+        let gateway = self.choose(*_home, self.room());
         let _counted = self.sockets[gateway].clone();
         (
             gateway,
@@ -105,7 +150,7 @@ mod tests {
             write_delay: write_gap * writes,
             ..Tuning::default()
         };
-        Seats::new(Arc::new(WaitingWrites::new(2)), &tuning)
+        Seats::new(Arc::new(WaitingWrites::new(2)), 2, &tuning)
     }
 
     /// Also says how many went to the first gateway.
@@ -149,6 +194,45 @@ mod tests {
 
         assert!(others.iter().any(|it| it.0 == 0) && others.iter().all(|it| it.0 != 1));
         assert_eq!(take(&seats, 20).0, 20);
+    }
+
+    #[test]
+    fn a_full_node_that_batches_keeps_a_small_world_together_and_divides_a_large_one() {
+        let seats = seats(120);
+        let _earlier = take_in("earlier", &seats, 400);
+        seats.waiting_writes.set_batching(true);
+
+        assert!([0, 30].contains(&take(&seats, 30).0));
+        assert!((120..=180).contains(&take(&seats, 300).0));
+    }
+
+    #[test]
+    fn a_node_that_batches_spares_the_gateway_whose_players_take_more_of_its_time() {
+        let seats = seats(120);
+        let _earlier = take_in("earlier", &seats, 400);
+        let node = &seats.waiting_writes;
+        node.set_batching(true);
+        for (shares, on_first) in [([0.8, 0.4], 0), ([0.4, 0.8], 30)] {
+            (0..)
+                .zip(shares)
+                .for_each(|(id, it)| node.set_awake_share(GatewayId(id), it));
+            assert_eq!(take(&seats, 30).0, on_first);
+        }
+    }
+
+    #[test]
+    fn the_later_gateways_take_players_only_while_the_node_batches() {
+        let seats = Seats {
+            prompt_gateways: 1,
+            ..seats(100)
+        };
+        let prompt = take(&seats, 300);
+        seats.waiting_writes.set_batching(true);
+        let batching = take_in("match", &seats, 10);
+        seats.waiting_writes.set_batching(false);
+
+        assert_eq!([prompt.0, batching.0], [300, 0]);
+        assert_eq!(take_in("match", &seats, 10).0, 10);
     }
 
     #[test]

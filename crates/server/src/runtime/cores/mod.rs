@@ -11,6 +11,7 @@
 mod affinity;
 #[cfg(target_os = "linux")]
 mod demand;
+pub(crate) mod headroom;
 #[cfg(target_os = "linux")]
 mod idle;
 #[cfg(target_os = "linux")]

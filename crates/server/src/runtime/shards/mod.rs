@@ -101,10 +101,10 @@ struct Listing {
 }
 
 impl Shards {
-    /// Whether small worlds that left one of so many shards would find a core. The log, the jobs and the replays of
-    /// a node that batches take one more. Without it they would take the same cores, and wake a thread for each turn.
-    fn has_core_to_spare(&self, shards: usize) -> bool {
-        !self.node.is_batching() || shards + 1 < self.core_count
+    /// Whether small worlds that left a shard would find a core. If not, they would take the same cores as before, and
+    /// wake a thread for each turn.
+    fn has_core_to_spare(&self) -> bool {
+        !self.node.is_batching() || self.node.has_idle_cores()
     }
 
     /// Runs the parts, of which the replicator is the first, until one fails or panics.

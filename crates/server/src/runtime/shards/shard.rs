@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, mem, thread};
 
 use anyhow::anyhow;
-use reprise_node::{Pass, Pressure};
+use reprise_node::{GatewayId, Pass, Pressure};
 use reprise_types::Moment;
 
 use super::packing::Bounds;
@@ -310,7 +310,7 @@ impl Shard {
         self.measure(now);
 
         let mut listed = shards.listed.lock();
-        self.may_shed = shards.has_core_to_spare(listed.len());
+        self.may_shed = shards.has_core_to_spare();
         (self.members.iter()).for_each(|it| it.review_room(bounds, self.may_shed));
         let mut own = listed.remove(&first).expect("every shard is listed");
         // A summons that has come since the look above is answered too. If it stayed with a part that joined
@@ -354,6 +354,9 @@ impl Shard {
         for member in &mut self.members {
             member.awake = (member.used + PRESSURE_MEMORY.mul_f64(member.awake))
                 .div_duration_f64(period + PRESSURE_MEMORY);
+            if let Some(gateway) = member.number.checked_sub(REPLICATOR + 1) {
+                (self.shards.node).set_awake_share(GatewayId(gateway as u8), member.awake);
+            }
             let used = mem::take(&mut member.used).mul_f64(running.clamp(LEAST_AWAKE_SHARE, 1.0));
             member.load =
                 (used + SHARD_REVIEW.mul_f64(member.load)).div_duration_f64(period + SHARD_REVIEW);
