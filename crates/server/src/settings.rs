@@ -25,6 +25,12 @@ pub struct Settings {
     pub config: Config,
     /// How many of the gateways take players while the node is not batching.
     pub prompt_gateways: u8,
+    /// Whether the heap is [fast](reprise_heap::set_fast) even while no copy is heavy.
+    ///
+    /// That takes 9% less processor time in a fleet of small worlds. It is off by default, since it took up to 1.9 times
+    /// the memory, and what sleeping worlds free is kept for minutes. Turn it on where the cores are full and over half of
+    /// the memory is free. See `journal/decisions/idle-cores.md`.
+    pub always_uses_huge_pages: bool,
     /// The node's own folder, which is made if it is missing.
     pub data: PathBuf,
     /// Where the mark is kept. Without one, every start is treated like a reboot.

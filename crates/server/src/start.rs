@@ -88,11 +88,11 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
-    let metrics = gauges.actors.clone();
+    let (metrics, is_always_fast) = (gauges.actors.clone(), settings.always_uses_huge_pages);
     tokio.spawn(async move {
         loop {
             tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
-            reprise_heap::set_fast(metrics.heavy_copies.get() > 0);
+            reprise_heap::set_fast(is_always_fast || metrics.heavy_copies.get() > 0);
         }
     });
     tokio.spawn(headroom::keep_measuring(addresses.waiting_writes.clone()));

@@ -159,6 +159,10 @@ struct Node {
     /// The most threads that serve clients [default: one for every one to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
+    /// Use huge pages even if no world is large or busy. A fleet then takes a tenth less processor time, and up to twice
+    /// the memory
+    #[arg(long, env = "REPRISE_HUGE_PAGES")]
+    huge_pages: bool,
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
     #[arg(long, env = "REPRISE_VIEW_ACTORS", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     view_actors: u8,
@@ -317,6 +321,7 @@ impl Node {
             mark_folder,
             restore_signs: self.machine.restore_signs(),
             data: self.data.clone(),
+            always_uses_huge_pages: self.huge_pages,
             prompt_gateways: self.gateways().prompt,
             config,
         })
