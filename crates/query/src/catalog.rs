@@ -313,7 +313,9 @@ impl Catalog {
         if let Some(gap) = select.every.take() {
             return self.plan_sampled(sql, &select, gap, viewer);
         }
-        let is_shared = sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select);
+        let is_shared = sql.len() <= MAX_SHARED_PLAN_TEXT
+            && !select.has_subqueries
+            && self.is_impersonal(&select);
         let query = self.plan_live(select, viewer);
         let query = query.map_err(|error| self.suggest_a_rate(error, sql, viewer))?;
         if is_shared {
@@ -355,12 +357,7 @@ impl Catalog {
         }
         let ids = (0..self.schema.tables.len() as u16).map(TableId);
         let tables = Vec::from_iter(ids.filter(|&it| query.reads(it)));
-        let is_public = |&it: &TableId| self.schema.table(it).visibility == Visibility::Public;
-        // A rule may leave a subquery out of one player's plan, and not another's.
-        let is_personal = viewer.is_owner()
-            || sql.contains(':')
-            || !tables.iter().all(is_public)
-            || select.has_subqueries && self.rules.iter().any(Option::is_some);
+        let is_personal = viewer.is_owner() || !self.is_impersonal(select);
         let sampling = Sampling::new(sql, is_personal.then_some(viewer), gap, tables, query);
         Ok(LiveQuery::sampled(&self.schema, sampling))
     }
@@ -384,15 +381,14 @@ impl Catalog {
         Sample::take(&query, tables, secret, budget)
     }
 
-    /// Whether it reads only public tables, and cannot mention `:caller`.
-    fn is_impersonal(&self, sql: &str, select: &Select) -> bool {
-        let is_public = |name: &str| {
+    /// Whether a statement means the same to every player: it names only public tables, and never `:caller`.
+    /// That is judged by its text, since a rule may leave a subquery out of one player's plan and not another's.
+    fn is_impersonal(&self, select: &Select) -> bool {
+        let is_public = |name: &String| {
             let table = self.schema.table_id(name).map(|id| self.schema.table(id));
             table.is_some_and(|table| table.visibility == Visibility::Public)
         };
-        !sql.contains(':')
-            && !select.has_subqueries
-            && select.tables.iter().all(|from| is_public(&from.table))
+        !select.names_caller && select.named_tables.iter().all(is_public)
     }
 
     fn bind<'a>(

@@ -20,6 +20,10 @@ pub(super) struct Cursor<'a> {
     /// From `$1`, the type of each that is declared or cast.
     pub(super) parameters: Vec<Option<SqlType>>,
     pub(super) subqueries: usize,
+    /// The tables that the whole text has named so far, with those of its subqueries.
+    pub(super) named_tables: Vec<String>,
+    /// Whether the text has had `:caller` so far.
+    pub(super) names_caller: bool,
     /// What the innermost statement calls its tables, so far.
     pub(super) tables: Vec<String>,
     /// How many brackets, `NOT`s and subqueries it is inside.
@@ -48,6 +52,8 @@ impl<'a> Cursor<'a> {
             listed_values: 0,
             parameters: Vec::new(),
             subqueries: 0,
+            named_tables: Vec::new(),
+            names_caller: false,
             tables: Vec::new(),
             depth: 0,
             is_rule: false,

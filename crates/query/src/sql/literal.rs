@@ -164,6 +164,7 @@ impl Cursor<'_> {
             _ => return Ok(None),
         };
         (0..tokens).for_each(|_| self.parser.advance_token());
+        self.names_caller |= matches!(literal, Literal::Caller);
         self.check_end_of(&literal).map(|()| Some(literal))
     }
 

@@ -68,6 +68,10 @@ pub(crate) struct Select {
     /// From `$1` to the highest, the type of each that is declared or cast.
     pub(crate) parameters: Vec<Option<SqlType>>,
     pub(crate) has_subqueries: bool,
+    /// Every table in its text, at any depth. Only a whole statement has these.
+    pub(crate) named_tables: Vec<String>,
+    /// Whether `:caller` is anywhere in its text. Only a whole statement says so.
+    pub(crate) names_caller: bool,
 }
 
 /// One entry of the list after `SELECT`.

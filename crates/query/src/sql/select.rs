@@ -21,6 +21,8 @@ impl Cursor<'_> {
             every: self.every()?,
             parameters: self.parameters.clone(),
             has_subqueries: self.subqueries > 0,
+            named_tables: std::mem::take(&mut self.named_tables),
+            names_caller: self.names_caller,
             ..select
         })
     }
@@ -173,6 +175,7 @@ impl Cursor<'_> {
 
     fn table(&mut self) -> Result<FromTable, Error> {
         let (table, alias) = (self.table_name()?, self.alias()?);
+        self.named_tables.push(table.clone());
         self.tables.push(alias.as_ref().unwrap_or(&table).clone());
         Ok(FromTable {
             table,

@@ -100,6 +100,32 @@ fn players_share_one_only_if_no_rule_and_no_caller_can_tell_them_apart() {
 }
 
 #[test]
+fn a_subquery_makes_one_personal_only_if_it_names_the_caller_or_a_table_with_a_rule() {
+    let game = Game::new();
+    let is_shared = |condition: &str| {
+        let sql = format!("SELECT COUNT(*) FROM avatar a WHERE {condition} EVERY 1 S");
+        game.live(ANN, &sql) == game.live(BOB, &sql)
+    };
+    let shared = [
+        "entity IN (SELECT entity FROM location)",
+        "entity + 1 > (SELECT MAX(entity) FROM location)",
+        "name = 'at 12:00' OR name = ':caller'",
+    ];
+    let personal = [
+        "entity IN (SELECT entity FROM location WHERE entity IN (SELECT id FROM item))",
+        "entity IN (SELECT l.entity FROM location l JOIN item i ON i.id = l.entity)",
+        "entity + 1 > (SELECT MAX(id) FROM item)",
+        "EXISTS (SELECT * FROM item i WHERE i.id = a.entity)",
+        "1 = 2 AND entity IN (SELECT id FROM item)",
+        "entity IN (SELECT entity FROM location WHERE :caller = '00000000000000000000000000000001')",
+        "entity + 1 IN (SELECT COUNT(DISTINCT :caller) FROM location)",
+    ];
+
+    assert_eq!(shared.map(is_shared), [true; 3]);
+    assert_eq!(personal.map(is_shared), [false; 7]);
+}
+
+#[test]
 fn a_result_that_grows_too_large_fails_as_a_sum_that_does_not_fit_would() {
     let mut game = Game::with_crowd(4096);
     let query = game.live(ANN, "SELECT * FROM avatar EVERY 1 S");
