@@ -360,6 +360,7 @@ impl LiveQuery {
     /// How many comparisons it makes on every change. A whole table makes none, so it can always be
     /// watched. A derived query is judged by the kinds of plain one that it may come to. A veto
     /// counts for nothing, since a test that it alone decides nearly always leads to an update.
+    /// Nor does an exclusion under a limit: most rows pass it, so the list fills, and is then found only by rows up to its last.
     pub(super) fn unindexed_comparisons(&self) -> usize {
         if self.is_plain() {
             let comparisons = self.sides().map(|side| side.filter.written_comparisons());
@@ -367,9 +368,11 @@ impl LiveQuery {
         }
         let of_example = |does_caller_pass| {
             let Ok(example) = self.with_sides(|side| {
-                Ok::<_, Infallible>(
-                    side.with_filter(side.filter.without_vetoes().example(does_caller_pass)),
-                )
+                let mut filter = side.filter.without_vetoes();
+                if side.top.is_some() {
+                    filter = filter.without_exclusions();
+                }
+                Ok::<_, Infallible>(side.with_filter(filter.example(does_caller_pass)))
             });
             example.unindexed_comparisons()
         };

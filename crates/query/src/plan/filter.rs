@@ -243,6 +243,17 @@ impl Filter {
         wider
     }
 
+    /// The same without the tests that rule out only some listed values, as `<>` and `NOT IN` do.
+    pub(crate) fn without_exclusions(&self) -> Self {
+        let Ok(wider) = self.replace(&mut |test| match test {
+            Self::In(_, values) if values.closed_ends() == 0 && values.complement().is_list() => {
+                Ok::<_, Infallible>(Self::ALWAYS)
+            }
+            _ => Ok(test.clone()),
+        });
+        wider
+    }
+
     /// Its subqueries, without those inside them.
     pub(crate) fn subqueries(&self) -> Vec<&Subquery> {
         match self {

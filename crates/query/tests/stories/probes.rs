@@ -381,6 +381,50 @@ fn a_crowd_may_each_watch_what_they_have_not_done() {
 }
 
 #[test]
+fn a_crowd_may_each_watch_the_first_of_the_others_and_rows_beyond_those_cost_nothing() {
+    let mut game = game();
+    let put = |game: &mut Game, id: u64, x: u64| {
+        game.put(
+            "unit",
+            json!([id, x, 0, 0, null, "", viewer(id).to_string()]),
+        )
+    };
+    (0..2000).for_each(|id| put(&mut game, id, id));
+    game.commit();
+    game.feeds = Feeds::default().with_limits(WorkLimits::PROMPT);
+    let others = "SELECT * FROM unit WHERE owner <> :caller AND team <> 7 ORDER BY x DESC LIMIT 3";
+    let feeds = Vec::from_iter((0..1000).map(|it| game.watch(viewer(it), others)));
+    game.advance();
+
+    (0..1000).for_each(|id| put(&mut game, id, id + 1));
+    let beyond = game.advance();
+    put(&mut game, 5, 9000);
+    let first = game.advance();
+
+    assert_eq!((beyond.iter().count(), beyond.overrun()), (0, &[][..]));
+    assert_eq!((first.iter().count(), first.overrun()), (999, &[][..]));
+    assert_eq!(crate::game::told(&first, feeds[4]).len(), 2);
+    assert!(crate::game::told(&first, feeds[5]).is_empty());
+}
+
+#[test]
+fn only_a_lists_exclusions_are_left_out_of_the_allowance() {
+    let mut game = game();
+    let counted = [
+        "id <> 1 AND name NOT IN ('a', 'b') ORDER BY x LIMIT 3",
+        "id <> 1",
+        "id <> 1 AND x < y ORDER BY x LIMIT 3",
+        "id <> 1 AND name LIKE '%a' ORDER BY x LIMIT 3",
+    ]
+    .map(|rest| {
+        let feed = game.watch(viewer(0), &format!("SELECT * FROM unit WHERE {rest}"));
+        game.feeds.unindexed_comparisons(feed)
+    });
+
+    assert_eq!(counted, [0, 1, 1, 16]);
+}
+
+#[test]
 fn a_job_that_rewrites_every_ranked_row_is_followed_in_one_batch_with_an_update_for_each_rank() {
     let mut game = game();
     let put = |game: &mut Game, id: u64, x: u64| {
