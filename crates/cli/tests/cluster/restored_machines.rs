@@ -82,6 +82,13 @@ impl Hypervisor {
     }
 }
 
+/// What node a has logged since it started itself again. It may have said the same at an earlier start.
+fn log_of_new_process(stage: &Stage) -> Option<String> {
+    let log = stage.log(A).unwrap();
+    let (_, since) = log.split_once("has been restored")?;
+    Some(since.split_once("listening for clients")?.1.to_owned())
+}
+
 #[test]
 fn a_mark_that_comes_back_with_the_machines_memory_vouches_for_nothing() {
     for sign in [Sign::Counter, Sign::KernelLog] {
@@ -114,7 +121,8 @@ fn a_process_that_comes_back_with_it_votes_no_more_and_starts_again() {
         stage.resume(A).unwrap();
 
         wait_until("node a to say what it waits for", || {
-            (stage.log(A).unwrap()).contains("without node b, which is out of reach")
+            log_of_new_process(&stage)
+                .is_some_and(|it| it.contains("without node b, which is out of reach"))
         });
         assert_no_service(&stage, &[A]);
         crate::forgetting::assert_only_local_reads(&stage, C);
@@ -168,8 +176,7 @@ fn a_process_starts_again_though_its_binary_has_been_replaced() {
     wait_until("the node to start again", || {
         let log = stage.log(A).unwrap();
         assert!(!log.contains("cannot start again"), "{log}");
-        log.split_once("has been restored")
-            .is_some_and(|it| it.1.contains("listening for clients"))
+        log_of_new_process(&stage).is_some()
     });
     stage.wait_until_ready(A);
 }

@@ -153,10 +153,14 @@ fn the_word_that_a_machine_is_lost_does_not_cover_the_one_that_replaces_it() {
 fn is_lent_only_on_an_operators_word(mut stage: Stage) {
     let (behind, lender, gone) = (0, 1, 2);
     let crowd = Crowd::gather(&stage);
+    // Every node has said that it cannot reach its peers, as it started.
+    let before = NODES.map(|node| stage.log(node).unwrap().len());
     stage.kill(behind).unwrap();
     outrun_the_log(&stage, &crowd);
     stage.kill(gone).unwrap();
-    let says = |stage: &Stage, node, words: &str| stage.log(node).unwrap().contains(words);
+    let says = |stage: &Stage, node: usize, words: &str| {
+        stage.log(node).unwrap()[before[node]..].contains(words)
+    };
     wait_until("the lender to be alone", || {
         says(&stage, lender, "cannot reach its peers")
     });
