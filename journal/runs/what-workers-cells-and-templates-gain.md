@@ -76,3 +76,5 @@ That has [the later rules for spacing](../decisions/slow-nodes.md), and no worke
 | Reply p99, ms | 64; 66; 61 | 55; 60; 70 |
 | Watchers' p99, ms | 93; 95; 87 | 189; 192; 219 |
 | µs an action | 432; 435; 410 | 351; 342; 348 |
+
+It was later traced to one full gateway, and [mended](../decisions/idle-cores.md).

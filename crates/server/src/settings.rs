@@ -27,7 +27,7 @@ pub struct Settings {
     pub prompt_gateways: u8,
     /// Whether the heap is [fast](reprise_heap::set_fast) even while no copy is heavy.
     ///
-    /// That takes 9% less processor time in a fleet of small worlds. It is off by default, since it took up to 1.9 times
+    /// That saves 3 to 10% of the processor time of a fleet. It is off by default, since it took up to 1.9 times
     /// the memory, and what sleeping worlds free is kept for minutes. Turn it on where the cores are full and over half of
     /// the memory is free. See `journal/decisions/idle-cores.md`.
     pub always_uses_huge_pages: bool,
