@@ -8,15 +8,16 @@ old='T_SPACE=0 T_SHED=0 T_STAY=0 T_AWAKE=0'
 
 # Usage: run NAME CORES SWITCHES ARGUMENT...
 run() {
-    local name=$1 cores=$2 switches=$3 file=$out/$1 figures parts
+    local name=$1 cores=$2 file=$out/$1 switches figures parts
+    read -ra switches <<<"$3"
     shift 3
     [ $(($(date +%s) + 130)) -lt "${LAST:-9999999999}" ] || return 0
-    env $switches T_TRACE="$file.trace" taskset -c "$cores" timeout -k 2 130 target/release/reprise-bench fleet-capacity "$@" \
+    env "${switches[@]}" T_TRACE="$file.trace" taskset -c "$cores" timeout -k 2 130 target/release/reprise-bench fleet-capacity "$@" \
         --seed $seed --json --binary "$PWD/target/release/reprise" >"$file" 2>"$file.err"
     figures=$(tail -1 "$file" | jq -r '[.wrong_answers, .misses, .stolen_percent, .us_per_action, .reply_p50_ms, .reply_p99_ms,
         .watcher_p50_ms, .watcher_p99_ms, .server_memory_gb] | map(if . == null then "-" else (. * 10 | round) / 10 end) | join(" ")')
     # Of each node, 4 s before its writes end: the pressure, the spacing, and how long each part is awake.
-    parts=$(for trace in $(ls -S "$file".trace.* | head -3); do
+    parts=$(for trace in $(stat -c '%s %n' "$file".trace.* | sort -rn | head -3 | cut -d' ' -f2); do
         awk '{ writes = substr($5, 2); if (writes - last > 2000) print; last = writes }' "$trace" | tail -8 | head -1 |
             sed -E 's/^[0-9]+ //; s/shed[^]]*\]//; s/[0-9]+\[//g; s/[],]//g; s/ +/ /g'
     done | paste -sd'|')
