@@ -108,6 +108,13 @@ fn the_first_message_between_two_worlds_is_neither_lost_nor_doubled() {
     for (behind, ahead) in [("east", "west"), ("west", "east")] {
         let cut = cut_at_the_first_message(behind, ahead);
         let new = Stage::start("caravan", &[], &[]);
+        let refusal = drill(&format!(
+            "restore --world west --with east --max-rollback=0s {}",
+            flag(&cut)
+        ));
+        if ahead == "west" {
+            assert_says(refusal.unwrap_err(), "`west`: it would lose");
+        }
 
         let answer = new.order(&format!("restore --all {}", flag(&cut)));
 

@@ -413,3 +413,34 @@ fn a_cluster_that_has_gone_on_since_it_was_replaced_must_be_chosen_or_passed_ove
         assert!(fleet.drill(fleet.named(&["west"], End)).is_ok());
     });
 }
+
+#[test]
+fn a_sender_goes_back_for_messages_that_have_just_ended_as_unknown() {
+    needs(&[Rule::MarkIsTheEnd], |fleet| {
+        fleet.send("west", "east");
+        fleet.advance("west", "east");
+        fleet.directory.is_stalled = true;
+        fleet.delete_without_state("east");
+        fleet.advance("west", "east");
+        fleet.lose();
+
+        assert_eq!(rolled_back(&fleet.restore(all(End))), ["west"]);
+        fleet.assert_each_crate_is_in_one_place();
+    });
+}
+
+#[test]
+fn a_message_for_a_world_itself_follows_it_to_another_name_and_back() {
+    for steps in 0..3 {
+        passes(|fleet| {
+            fleet.send("west", "west");
+            (0..steps).for_each(|_| _ = fleet.advance("west", "west"));
+            for (from, to) in [("west", "weald"), ("weald", "west")] {
+                let life = fleet.delete(from);
+                fleet.restore(renamed(&life, to, End));
+            }
+
+            assert_eq!(fleet.crates(), [("west", vec![1, 2, 3, 4, 5, 6])]);
+        });
+    }
+}

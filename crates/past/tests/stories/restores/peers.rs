@@ -554,6 +554,25 @@ fn a_message_that_has_bounced_does_not_hide_an_earlier_trade() {
 }
 
 #[test]
+fn nor_does_it_if_the_receiver_has_gone_back_first() {
+    needs(&[Rule::GrowthHears], |fleet| {
+        fleet.ship("west", "east");
+        let before = trade(fleet);
+        let east = bounce(fleet, false);
+        let west = fleet.delete("west");
+        fleet.restore(lives(&[&west, &east], before));
+        fleet.delete("west");
+        fleet.wait(60);
+
+        let at_its_end = Point::Position(fleet.ended[&west.nonce].world.position());
+        assert_eq!(
+            fleet.objections(lives(&[&west], at_its_end)),
+            ["undone east"]
+        );
+    });
+}
+
+#[test]
 fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_world() {
     needs(&[Rule::LivePeers], |fleet| {
         let early = trade(fleet);

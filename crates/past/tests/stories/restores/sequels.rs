@@ -278,6 +278,22 @@ fn a_restore_that_is_cut_short_and_cleared_away_begins_again_from_its_source() {
 }
 
 #[test]
+fn so_does_one_of_two_worlds_of_which_the_first_had_opened() {
+    needs(&[Rule::MembersAgree], |fleet| {
+        lose_at_the_first_message(fleet, "west");
+        let old = [fleet.life("west"), fleet.life("east")];
+        let both = || lives(&[&old[0], &old[1]], End);
+        fleet.record(both());
+        fleet.restore(lives(&[&old[0]], End));
+        fleet.delete("west");
+
+        fleet.restore(both());
+
+        fleet.assert_each_crate_is_in_one_place();
+    });
+}
+
+#[test]
 fn a_later_restore_goes_on_without_the_logs_of_a_lost_clusters_lives() {
     passes(|fleet| {
         fleet.ship("west", "east");
