@@ -4,7 +4,7 @@ use reprise_store::Tables;
 use reprise_types::WorldId;
 use reprise_types::settings::{MatchTerms, TemplateTerms, WorldSettings};
 
-use super::{Match, Template, match_of, quota, template, testers, world};
+use super::{Match, Template, match_of, pending, quota, template, testers, world};
 
 /// The rows are taken apart in full, so that a new column cannot be left out unnoticed.
 pub fn settings(tables: &Tables, id: WorldId) -> WorldSettings {
@@ -31,6 +31,7 @@ pub fn settings(tables: &Tables, id: WorldId) -> WorldSettings {
             expire_after_s,
         } = row;
         let template = world(tables, template).map(|it| it.name);
+        let template = template.or_else(|| pending_template(tables, &world(tables, id)?.name));
         MatchTerms {
             template,
             creator,
@@ -43,4 +44,11 @@ pub fn settings(tables: &Tables, id: WorldId) -> WorldSettings {
         template: template(tables, id).map(template_terms),
         match_of: match_of(tables, id).map(match_terms),
     }
+}
+
+/// The template that will take this match back once it has been restored. A cut in between must not make it an orphan.
+fn pending_template(tables: &Tables, name: &str) -> Option<String> {
+    let ends = (0..name.len()).filter(|&it| name.get(it..).is_some_and(|it| it.starts_with("--")));
+    let mut names = ends.rev().filter_map(|it| pending(tables, &name[..it]));
+    Some(names.find(|it| it.terms.0.template.is_some())?.name)
 }

@@ -303,7 +303,10 @@ fn a_world_is_created_with_its_terms_and_a_template_takes_its_matches_back_in_ei
         cluster.write(&record).unwrap();
 
         for place in order {
-            cluster.fill(&lives[place].name, &lives[place]).unwrap();
+            let id = cluster.fill(&lives[place].name, &lives[place]).unwrap();
+            // The cluster may be lost here, and the next then has only these terms to go by.
+            let settings = directory::settings(cluster.tables(), id);
+            assert_eq!(settings, record.pending[place].terms.0);
         }
 
         let tables = cluster.tables();
