@@ -34,6 +34,10 @@ pub(crate) const MAX_STAGED_PARTS: u64 = 2 * MAX_RECORD_PARTS as u64;
 pub(crate) const RECENT_RECORDS: usize = 64;
 /// A record leaves rows for this many lives, unless more than that are live or pending. They take about 15 MB.
 pub(crate) const MAX_LIVES: u64 = 131_072;
+/// A token that is not for every world may write a record only while its worlds have this many of those rows, and
+/// they are of this many clusters.
+pub(crate) const MAX_TOKENS_LIVES: u64 = MAX_LIVES / 4;
+pub(crate) const MAX_TOKENS_CLUSTERS: usize = 256;
 /// What the final receipts that records have brought may take. It is more than a cluster keeps of its own.
 pub(crate) const ALL_KEPT_RECEIPTS_BYTES: u64 = 24 << 20;
 /// The deleted matches that wait to be filed, which is two hours of thirty a second. The archives of earlier ones stay.

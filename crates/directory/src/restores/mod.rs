@@ -90,8 +90,12 @@ pub fn cluster_of(tables: &Tables, nonce: u64) -> Option<reprise_types::Founding
 }
 
 /// The final receipts that may be those of a life with no row, as when it was deleted in an earlier cluster.
-pub fn receipts_of(tables: &Tables, life: &Address) -> Option<Vec<u8>> {
-    receipts::of(tables, life.id, life.nonce)
+pub fn receipts_of(tables: &Tables, of: &Address) -> Option<Vec<u8>> {
+    // A token can bring a row and receipts for any nonce that has no row, but only under a name that it covers.
+    match life(tables, of.nonce).is_some_and(|it| it.name != of.name) {
+        true => crate::final_receipts(tables, of.id),
+        false => receipts::of(tables, of.id, of.nonce),
+    }
 }
 
 /// Whether a restore has reserved this name for a world that has yet to be filled.

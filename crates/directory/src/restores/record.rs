@@ -16,8 +16,9 @@ use super::{
     superseded, unpack_life, update_summary,
 };
 use crate::limits::{
-    MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_POSITION,
-    MAX_TOKENS_RECORD_PARTS, RECENT_RECORDS, RECORD_PART_BYTES,
+    MAX_LIVES, MAX_RECORD_PARTS, MAX_STAGED_PARTS, MAX_TESTERS, MAX_TOKENS_CLUSTERS,
+    MAX_TOKENS_LIVES, MAX_TOKENS_POSITION, MAX_TOKENS_RECORD_PARTS, RECENT_RECORDS,
+    RECORD_PART_BYTES,
 };
 use crate::rows::records;
 use crate::rules::{Refusal, Ruled, check_name, delete_at, raise_floor, raise_floor_row};
@@ -179,6 +180,7 @@ pub(super) fn commit(
     apply(store, record, revision)?;
     if let Some(grant) = &grant {
         check_room(store.tables(), grant)?;
+        check_rows(store.tables(), grant)?;
     }
     forget_oldest(store)
 }
@@ -357,10 +359,62 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
         return Err(Refusal(NOT_COVERED.into()));
     }
     drop(names);
+    if !covers(&grant.worlds, "") && !is_descended(&record.lives, grant, tables) {
+        return Err(Refusal(NOT_COVERED.into()));
+    }
     for PendingName { terms, .. } in &mut record.pending {
         (terms.0.quota_bytes, terms.0.template, terms.0.match_of) = (None, None, None);
     }
     Ok(())
+}
+
+/// Whether each of these new rows is the first life of its line, or descends within that line from one of them or from
+/// a life that the token covers. So a token can make no cycle, and cannot come by another's line or state.
+fn is_descended(lives: &[Life], grant: &Grant, tables: &Tables) -> bool {
+    let mut children = BTreeMap::<_, Vec<_>>::new();
+    for it in lives {
+        let parent = it.parent.map(|parent| (parent.life, it.line));
+        children.entry(parent).or_default().push(it);
+    }
+    let live = crate::worlds(tables).filter(|it| covers(&grant.worlds, &it.name));
+    let live = BTreeSet::from_iter(live.map(|it| it.nonce));
+    let is_known = |&(nonce, line): &(u64, u64)| match life(tables, nonce) {
+        Some(row) => row.line == line && covers(&grant.worlds, &row.name),
+        None => nonce == line && live.contains(&nonce),
+    };
+    let first = children.remove(&None).unwrap_or_default().into_iter();
+    let mut reached = Vec::from_iter(first.filter(|it| it.line == it.nonce));
+    reached.extend(
+        (children.extract_if(.., |it, _| it.as_ref().is_some_and(is_known))).flat_map(|it| it.1),
+    );
+    let mut nonces = BTreeSet::new();
+    while let Some(it) = reached.pop() {
+        nonces.insert(it.nonce);
+        reached.extend(
+            children
+                .remove(&Some((it.nonce, it.line)))
+                .unwrap_or_default(),
+        );
+    }
+    nonces.len() == lives.len()
+}
+
+/// One tenant's rows must not push out those of others, nor add to the forgotten spans without end.
+fn check_rows(tables: &Tables, grant: &Grant) -> Ruled {
+    if covers(&grant.worlds, "") {
+        return Ok(());
+    }
+    let (mut count, mut clusters) = (0, BTreeSet::new());
+    for it in tables.rows(LIVES).map(unpack_life) {
+        if covers(&grant.worlds, &it.name) {
+            count += 1;
+            clusters.insert(it.cluster);
+        }
+    }
+    let problem = "this token's worlds have been restored too often, or from too many clusters; use the cluster's admin token";
+    (count <= MAX_TOKENS_LIVES && clusters.len() <= MAX_TOKENS_CLUSTERS)
+        .then_some(())
+        .ok_or_else(|| Refusal(problem.into()))
 }
 
 /// Pending names count against a token's limit on worlds.

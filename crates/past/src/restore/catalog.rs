@@ -134,6 +134,13 @@ impl<'a> Catalog<'a> {
         let (mut descendants, mut next) = (Vec::new(), id.clone());
         let mut life = loop {
             if let Ok(life) = self.life(next.nonce) {
+                // A token can bring a row for any nonce that has none. Its ledger hides the names of others.
+                ensure!(
+                    life.name == next.name || life.name.is_empty(),
+                    "a token's record has falsely called that life `{}`, so nothing says what has become of it; a copy \
+                     of it can be made with --as and --closed",
+                    life.name
+                );
                 break life;
             }
             let (life, parent) = self.read(&next)?;

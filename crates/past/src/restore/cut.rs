@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use reprise_directory as directory;
+use reprise_directory::{self as directory, Heard};
 use reprise_types::{Position, Timestamp, WorldId};
 use reprise_world::outside::Dealing;
 
@@ -34,6 +34,8 @@ pub(super) struct Cut {
     pub members: BTreeMap<u64, Member>,
     /// The rest, which the request can do without.
     pub dropped: BTreeMap<u64, Failure>,
+    /// Whether it passes over what a deleted world is said to have heard.
+    pub accepts_loss: bool,
 }
 
 /// How far each recording must be shown to lack nothing.
@@ -59,6 +61,8 @@ struct Attempt<'a> {
     absent: BTreeMap<u64, Failure>,
     /// How long the cluster has played on while the ends of its archives were fixed, once they have been.
     drift: Option<Duration>,
+    /// The members for whose sake the directory would have had to go back too far.
+    passed_over: BTreeSet<WorldId>,
 }
 
 /// Where the worlds of a cut are listed.
@@ -88,6 +92,7 @@ impl Cut {
                 listed: BTreeMap::new(),
                 absent,
                 drift,
+                passed_over: BTreeSet::new(),
             };
             let source = match register {
                 Register::Directory(source) => Some(attempt.search_with(source.clone())?),
@@ -168,6 +173,11 @@ impl Proof {
         is_whole.then_some(()).ok_or(Failure::Lagging)
     }
 
+    /// The time that the cut is meant to reach.
+    fn end(self) -> Option<Timestamp> {
+        self.time(Duration::ZERO)
+    }
+
     /// The time up to which the recordings are known to lack nothing.
     fn time(self, margin: Duration) -> Option<Timestamp> {
         match self {
@@ -181,6 +191,7 @@ impl Proof {
 impl Attempt<'_> {
     /// Returns the directory where it agrees with the members.
     fn search_with(&mut self, mut source: Source) -> Result<Source, Refusal> {
+        let point = self.proof.end().unwrap_or(source.directory.time);
         loop {
             let (worlds, tables) = (&source.ledger.worlds, &source.directory.tables);
             self.listed.retain(|it, _| worlds.contains_key(it));
@@ -200,7 +211,8 @@ impl Attempt<'_> {
             self.search.limit_newest(source.ledger.newest);
             self.search.settle();
 
-            let bounds = self.heard_too_much(&source);
+            let mut bounds = self.heard_too_much(&source);
+            self.limit_rollback(&source, point, &mut bounds)?;
             if bounds.is_empty() {
                 return Ok(source);
             }
@@ -225,6 +237,40 @@ impl Attempt<'_> {
             is_beyond.then_some((heard.world, kept))
         });
         exceeded.collect()
+    }
+
+    /// The directory goes back no further than a member may, since it gives up every world that was made meanwhile. The
+    /// members' archives have been vouched for until later than that, so an older word is most likely a tenant's lie.
+    fn limit_rollback(
+        &mut self,
+        source: &Source,
+        point: Timestamp,
+        bounds: &mut BTreeMap<WorldId, Position>,
+    ) -> Result<(), Refusal> {
+        if bounds.is_empty() {
+            return Ok(());
+        }
+        let earliest = Point::Time(point - self.search.limit - MAX_CLOCK_SKEW);
+        let then = self.session.directory(source.cluster.id, earliest);
+        let Some(then) = then.map_err(|it| Refusal::of(DIRECTORY, it))? else {
+            return Ok(());
+        };
+        let is_beyond = |it: &Heard| {
+            bounds
+                .get(&it.world)
+                .is_some_and(|most| it.position > *most)
+        };
+        let old = directory::heard_by_deleted(&then.tables).filter(is_beyond);
+        self.passed_over.extend(old.map(|it| it.world));
+        if !self.passed_over.is_empty() && !self.session.request.accepts_loss {
+            let worlds = self
+                .passed_over
+                .iter()
+                .filter_map(|&it| directory::world(&then.tables, it));
+            return Err(Refusal::HeardLongAgo(worlds.map(|it| it.name).collect()));
+        }
+        bounds.retain(|it, _| !self.passed_over.contains(it));
+        Ok(())
     }
 
     /// With no directory to answer for them, the deleted worlds are replayed.
@@ -368,6 +414,7 @@ impl Attempt<'_> {
             listed: self.listed,
             members: self.search.members,
             dropped: self.absent,
+            accepts_loss: !self.passed_over.is_empty(),
         })
     }
 

@@ -35,6 +35,8 @@ pub enum Refusal {
     },
     /// A world was deleted without its state at this time, which is too close to the point.
     RecentForcedDeletion(Timestamp),
+    /// Worlds that were deleted long before the point are said to have heard more from these than the cut keeps.
+    HeardLongAgo(Vec<String>),
     /// The archive's heartbeats or a directory cannot be read.
     Archive(String),
 }
@@ -179,6 +181,14 @@ false => write_advice(out, needed, to_delete, *is_enough),
             Self::RecentForcedDeletion(_) => out.write_str(
                 "a world was deleted without its state shortly before the point, and may have passed on a message that the others' \
                  archives lack; give an earlier --at, or add --accept-loss"
+            ),
+            Self::HeardLongAgo(names) => write!(
+                out,
+                "a world that was deleted well before the point is said to have heard more from {} than the archive has. \
+                 To agree with that would undo every creation and deletion of a world since. If `reprise backups` shows \
+                 no end that is too early, a token has recorded it falsely: add --accept-loss, which passes over it. \
+                 Otherwise allow for it with a longer --max-rollback",
+                names.join(", ")
             ),
             Self::Archive(problem) => out.write_str(problem),
         }

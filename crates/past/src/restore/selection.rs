@@ -34,6 +34,8 @@ pub(super) struct Selection<'a> {
     imported: BTreeSet<u64>,
     /// The optional worlds that cannot be restored, by name.
     pub dropped: BTreeMap<String, Failure>,
+    /// As in [`Cut`].
+    accepts_loss: bool,
 }
 
 impl<'a> Selection<'a> {
@@ -65,7 +67,7 @@ impl<'a> Selection<'a> {
             targets: BTreeMap::new(),
             imported: BTreeSet::new(),
             dropped: (cut.dropped.iter().map(|it| (name_of(it.0), it.1.clone()))).collect(),
-
+            accepts_loss: cut.accepts_loss,
             source: cut.source,
         };
 
@@ -189,7 +191,7 @@ impl<'a> Selection<'a> {
     ) -> Result<Record, Refusal> {
         let (ledger, mut draft) = (&self.catalog.ledger, Draft::new(session, &self.catalog));
         (draft.lives, draft.lines) = (ledger.lives.clone(), ledger.lines.clone());
-        draft.accepts_loss = self.source.is_none() || !self.dropped.is_empty();
+        draft.accepts_loss = self.accepts_loss || self.source.is_none() || !self.dropped.is_empty();
         let taken = if keeps {
             self.taken_names(into)
         } else {

@@ -591,3 +591,88 @@ fn a_token_gives_no_name_a_position_that_its_next_world_could_not_count_on_from(
     assert_refused(cluster.write_as(TENANT, &ending_at(u64::MAX)), "too high");
     cluster.write_as(TENANT, &ending_at(1 << 52)).unwrap();
 }
+
+#[test]
+fn a_token_cannot_answer_for_anothers_deleted_world_with_receipts_of_its_own() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let other = cluster.deleted("us-a");
+    let claim = Life {
+        name: "eu-x".into(),
+        ..other.clone()
+    };
+    let record = Record {
+        receipts: vec![KeptReceipts {
+            life: other.nonce,
+            receipts: Blob(b"forged".to_vec()),
+        }],
+        ..cluster.plan(&[claim])
+    };
+
+    cluster.write_as(TENANT, &record).unwrap();
+
+    assert_eq!(cluster.receiver(&other), None);
+    let receipts = directory::receipts_of(cluster.tables(), &address(&other));
+    assert_eq!(receipts.unwrap(), b"receipts");
+}
+
+#[test]
+fn each_life_that_a_token_brings_descends_from_the_first_of_its_line() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let (gone, live) = (cluster.deleted("us-a"), cluster.create("us-b").unwrap());
+    let restored = [cluster.deleted("us-c")];
+    cluster.write(&cluster.plan(&restored)).unwrap();
+    let life = |nonce, line, parent: Option<u64>| Life {
+        line,
+        parent: parent.map(|life| Place { life, position: AT }),
+        ..Life::first("eu-a", nonce, HERE, WorldId(nonce))
+    };
+    let mut write = |lives: Vec<Life>| {
+        let plan = cluster.plan(&lives[..1]);
+        cluster.write_as(TENANT, &Record { lives, ..plan })
+    };
+
+    for lives in [
+        vec![life(1, gone.nonce, None)],
+        vec![life(1, gone.nonce, Some(gone.nonce))],
+        vec![life(1, 1, Some(live.nonce))],
+        vec![life(1, 1, Some(restored[0].nonce))],
+        vec![life(1, 1, Some(1))],
+        vec![life(2, 1, Some(3)), life(3, 1, Some(2)), life(1, 1, None)],
+        vec![life(2, 1, Some(3)), life(3, 3, None), life(1, 1, None)],
+        vec![life(1, 1, None), life(1, 1, Some(1))],
+    ] {
+        assert_refused(write(lives), directory::NOT_COVERED);
+    }
+    write(vec![
+        life(3, 1, Some(2)),
+        life(2, 1, Some(1)),
+        life(1, 1, None),
+    ])
+    .unwrap();
+    write(vec![life(4, 1, Some(2))]).unwrap();
+}
+
+#[test]
+fn a_tokens_rows_are_bounded_and_so_push_out_no_others() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let mut write = |first: u64, count, cluster_of: fn(u64) -> FoundingId| {
+        let life = |id| Life::first("eu-a", 1 << 40 | id, cluster_of(id), WorldId(id));
+        let record = Record {
+            lives: (first..first + count).map(life).collect(),
+            ..cluster.plan(&[])
+        };
+        cluster.write_as(TENANT, &record)
+    };
+
+    assert_refused(write(0, 1000, FoundingId), "admin token");
+    for part in 0..4 {
+        write(part << 13, 1 << 13, |_| LOST).unwrap();
+    }
+    assert_refused(write(1 << 15, 1, |_| LOST), "admin token");
+    cluster
+        .write(&cluster.plan(&lost_lives(1 << 20, 1)))
+        .unwrap();
+}

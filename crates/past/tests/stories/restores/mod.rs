@@ -11,6 +11,7 @@ mod operator;
 mod peers;
 mod requests;
 mod sequels;
+mod tenants;
 mod unrecorded;
 mod vouching;
 
