@@ -43,6 +43,8 @@ struct Entry {
     life: Archive,
     birth: Option<Birth>,
     kind: Kind,
+    /// Whether the name had an earlier life that was never deleted, and so was lost with its cluster.
+    follows_a_loss: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +79,8 @@ impl Lister<'_> {
         listed.retain(|it| !self.except.contains(&it.name) || it.cluster() == cluster);
         let doubtful = self.doubtful(&listed)?;
         listed.retain(|it| !doubtful.contains(&it.name));
+        let left_behind = self.left_behind(&listed)?;
+        listed.retain(|it| !left_behind.contains(&it.name));
         if listed.iter().any(|it| it.birth.is_none()) {
             note_missing_terms();
         }
@@ -119,6 +123,7 @@ impl Lister<'_> {
                 life,
                 birth,
                 kind,
+                follows_a_loss: false,
             })
         };
         let mut lives = self.source.lives(name)?;
@@ -137,7 +142,8 @@ impl Lister<'_> {
         })?;
 
         let mut entries = Vec::new();
-        for world in &lineage.worlds[..place.map_or(0, |it| it + 1)] {
+        let so_far = &lineage.worlds[..place.map_or(0, |it| it + 1)];
+        for world in so_far {
             if was_deleted(world.present(), self.at)? {
                 entries.push(entry(world.present().clone(), Kind::Deleted)?);
             }
@@ -145,7 +151,10 @@ impl Lister<'_> {
         if let Some(place) = place {
             let life = lineage.life_of(place).context(lives::ADVICE)?;
             if !was_deleted(&life, self.at)? {
-                entries.push(entry(life, Kind::Present)?);
+                entries.push(Entry {
+                    follows_a_loss: entries.len() + 1 < so_far.len(),
+                    ..entry(life, Kind::Present)?
+                });
                 return Ok(entries);
             }
         }
@@ -272,6 +281,43 @@ impl Lister<'_> {
             pairs.join(", ")
         );
         Ok(excepted.into_iter().map(|it| it.0).collect())
+    }
+
+    /// Before revision 7 a life did not name its cluster. So this fails if one has had no input since a lost cluster's
+    /// other worlds were restored, as it may be one that their restore undid. Those that are excepted are returned.
+    fn left_behind(&self, listed: &[Entry]) -> Result<BTreeSet<String>> {
+        let (restored, others): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.follows_a_loss);
+        let is_unplaced = |it: &&Entry| it.kind == Kind::Present && it.birth.is_none();
+        let unplaced = Vec::from_iter(others.into_iter().filter(is_unplaced));
+        let restored = restored.into_iter().filter(|_| !unplaced.is_empty());
+        // If one cannot be read, the plan says why.
+        let times = side_by_side(restored, self.jobs, |it| {
+            Ok(lives::filled_by(&it.life).unwrap_or_default())
+        })?;
+        let Some(restored_at) = times.into_iter().max().flatten() else {
+            return Ok(BTreeSet::new());
+        };
+        let silent = side_by_side(unplaced, REQUESTS, |it| {
+            let last = last_time(&it.life).unwrap_or_default();
+            Ok(last
+                .is_some_and(|last| last - CLOCK_MARGIN <= restored_at)
+                .then_some(it))
+        })?;
+        let (excepted, silent): (Vec<_>, Vec<_>) =
+            (silent.into_iter().flatten()).partition(|it| self.except.contains(&it.name));
+        let silent = Vec::from_iter(
+            silent
+                .iter()
+                .map(|it| format!("`{}` ({})", it.name, it.life.life())),
+        );
+        ensure!(
+            silent.is_empty() || self.accepts_loss,
+            "a lost cluster has been restored from this archive before, and that may have undone these worlds, which have \
+             not been played since: {}. Name the unwanted ones in --except, and give --life for each of the rest, or add \
+             --accept-loss",
+            silent.join(", ")
+        );
+        Ok(excepted.into_iter().map(|it| it.name.clone()).collect())
     }
 
     /// A deletion completes a world's archive at once, while those of its peers are an interval behind. So these may

@@ -227,13 +227,19 @@ impl Namesake {
 
 /// Whether it was filled from another world's state.
 pub(crate) fn is_successor(life: &Archive) -> Result<bool> {
+    Ok(filled_by(life)?.is_some())
+}
+
+/// If it was, a time by which that had happened. Its positions count on from the time of its opening.
+pub(crate) fn filled_by(life: &Archive) -> Result<Option<Timestamp>> {
     let position = match life.snapshots()?.pop() {
-        Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => return Ok(true),
+        Some(snapshot) if snapshot.position >= LEAST_SUCCESSOR_POSITION => Some(snapshot.position),
         _ => past_of(Box::new(life.clone()))?
             .opened()?
             .map(|it| it.position()),
     };
-    Ok(position >= Some(LEAST_SUCCESSOR_POSITION))
+    let position = position.filter(|it| *it >= LEAST_SUCCESSOR_POSITION);
+    Ok(position.map(|it| Timestamp(it.0.try_into().unwrap_or(i64::MAX))))
 }
 
 /// A world that has lost every copy goes on empty, and an earlier namesake must not then be taken for it.

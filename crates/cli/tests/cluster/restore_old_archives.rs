@@ -148,12 +148,16 @@ fn a_new_cluster_that_has_a_world_already_is_not_taken_for_the_one_to_restore() 
 #[test]
 fn an_undone_world_does_not_return_unasked_from_an_archive_that_names_no_clusters() {
     let folder = TempDir::new().unwrap();
-    let (mut first, archive) = (cluster_at(6, &folder, &["west", "young"]), flag(&folder));
+    let (mut first, archive) = (
+        cluster_at(6, &folder, &["west", "young", "hermit"]),
+        flag(&folder),
+    );
     let unpaid = first.attempt("stock", json!({"first": 1, "count": 2})).body["position"].take();
     first.order("messages accept west --world young");
     ship(&first, "young");
     wait_for_outbox(&first);
     wait_for_archives(&mut first);
+    let hermit = life_in(&folder, &first, "hermit").life();
     drop(first);
     // A restore at that revision left no more trace than these two copies do.
     let mut second = cluster_at(6, &folder, &[]);
@@ -169,8 +173,18 @@ fn an_undone_world_does_not_return_unasked_from_an_archive_that_names_no_cluster
 
     assert_says(attempt(&third, &restore).unwrap_err(), "`young` with life");
 
-    third.order(&format!("{restore} --except young"));
+    let restore = format!("{restore} --except young");
+    let refusal = attempt(&third, &restore).unwrap_err();
+    assert_says(
+        refusal,
+        &format!("not been played since: `hermit` ({hermit})."),
+    );
+    let vouched = third.order(&format!("{restore} --life {hermit} --dry-run"));
+    assert_eq!(vouched["worlds"], json!({"checked": ["hermit", "west"]}));
+
+    third.order(&format!("{restore} --except hermit"));
     assert_eq!(crates(&third, "west"), [1, 2]);
+    assert_eq!(third.listed_worlds().len(), 1);
     assert_eq!(third.order("world list")["pending"], json!([]));
 }
 
