@@ -13,7 +13,7 @@ use reprise_directory as directory;
 use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Revision;
 use reprise_types::probe::planted;
-use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, WorldId};
+use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, Timestamp, WorldId};
 use reprise_world::World;
 
 use crate::limits::{DIRECTORY_AUDIT_BYTES, DIRECTORY_AUDIT_STEP_BYTES};
@@ -23,6 +23,7 @@ use crate::{Config, Member};
 #[derive(Clone)]
 pub struct DirectorySnapshot {
     position: Position,
+    time: Timestamp,
     /// That of this node's copy of the directory, which may be wrong.
     own_revision: Revision,
     /// The latest that a majority of its voters have been seen to reach.
@@ -47,6 +48,7 @@ impl UnauditedDirectory {
     pub fn of(directory: &World) -> Self {
         Self(DirectorySnapshot {
             position: directory.position(),
+            time: directory.time(),
             own_revision: directory.revision(),
             agreed_revision: Revision::FIRST,
             tables: Arc::new(directory.tables().clone()),
@@ -137,6 +139,11 @@ impl DirectorySnapshot {
     /// Where the directory stood.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Its time there.
+    pub fn time(&self) -> Timestamp {
+        self.time
     }
 
     /// The cluster's revision, which no world goes beyond. What is done on the strength of a revision cannot

@@ -8,6 +8,7 @@
 //! A process takes over the old lead from the one before it, but after a reboot there is none. So a calendar is
 //! *settled*, and may step a world over an outage, only once the process has run for [`SETTLING_TIME`]. If it
 //! tells of a longer outage than a node takes on trust, it settles only once a peer or an operator has confirmed it.
+//! A node on an empty disk counts its outage from the directory's last entry, and does not settle alone before it has that.
 
 use std::time::Duration;
 
@@ -71,8 +72,10 @@ pub(crate) struct VettedCalendar {
 
 #[derive(Clone, Copy)]
 struct OutageLimit {
-    /// The lead that the calendar would have if the node had not been off at all.
-    unbroken: Timestamp,
+    /// The lead that the calendar would have if the node had not been off at all. It is `None` until something says.
+    unbroken: Option<Timestamp>,
+    /// Whether that goes by the directory, since the node has no note of when it last ran.
+    follows_directory: bool,
     longest: Duration,
 }
 
@@ -126,23 +129,34 @@ impl VettedCalendar {
     pub(crate) fn resume(now: Now, record: &dyn CrashRecord, max_outage: Option<Duration>) -> Self {
         let inherited = record.leads();
         let is_reboot = inherited.is_none() && !planted("trust-any-outage");
-        let last_time = record.last_time().filter(|_| is_reboot);
-        let limit = |(wall, longest)| OutageLimit {
-            unbroken: lead(Now { wall, ..now }),
+        let last_time = record.last_time();
+        let is_trusting = last_time.is_none() && planted("empty-disk-trusts-any-outage");
+        let limit = |longest| OutageLimit {
+            unbroken: last_time.map(|wall| lead(Now { wall, ..now })),
+            follows_directory: last_time.is_none(),
             longest,
         };
         Self {
-            outage_limit: last_time.zip(max_outage).map(limit),
+            outage_limit: max_outage.filter(|_| is_reboot && !is_trusting).map(limit),
             ..Self::new(now, inherited)
+        }
+    }
+
+    /// Takes the time of the last entry in this node's copy of the directory, which logs one at least every hour.
+    pub(crate) fn observe_directory(&mut self, now: Now, wall: Timestamp) {
+        if let Some(limit) = self.outage_limit.as_mut().filter(|it| it.follows_directory) {
+            limit.unbroken = (wall > Timestamp(0)).then(|| lead(Now { wall, ..now }));
         }
     }
 
     /// The outage that the calendar tells of, if that is all that keeps it from settling.
     pub(crate) fn unconfirmed_outage(&self, now: Now) -> Option<Duration> {
-        let limit = self
-            .outage_limit
-            .filter(|_| now.steady >= self.window_ends_at)?;
-        Some(lead(now).since(limit.unbroken)).filter(|it| *it > limit.longest)
+        let limit = self.limit_in_force(now)?;
+        Some(lead(now).since(limit.unbroken?)).filter(|it| *it > limit.longest)
+    }
+
+    fn limit_in_force(&self, now: Now) -> Option<OutageLimit> {
+        (self.outage_limit).filter(|_| now.steady >= self.window_ends_at)
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -181,8 +195,14 @@ impl VettedCalendar {
     /// Takes the calendar's present reading.
     pub(crate) fn observe(&mut self, now: Now, mut peers: impl Iterator<Item = Reading>) {
         let agrees = |it: Reading| now.wall.since(it.time).max(it.time.since(now.wall)) <= MAX_STEP;
-        if self.unconfirmed_outage(now).is_some() && !peers.any(|it| it.is_settled && agrees(it)) {
-            reached("node: a long outage waits to be confirmed");
+        let is_long = self.unconfirmed_outage(now).is_some();
+        let is_unknown = self
+            .limit_in_force(now)
+            .is_some_and(|it| it.unbroken.is_none());
+        if (is_long || is_unknown) && !peers.any(|it| it.is_settled && agrees(it)) {
+            if is_long {
+                reached("node: a long outage waits to be confirmed");
+            }
             // The calendar has no evidence, so whatever it is set to meanwhile is no leap.
             return (self.baseline, self.accepted) = (lead(now), lead(now));
         }
@@ -308,9 +328,18 @@ mod tests {
         fn rebooted(error_s: i64) -> Self {
             let mut node = Self::start(error_s);
             node.calendar.outage_limit = Some(OutageLimit {
-                unbroken: START,
+                unbroken: Some(START),
+                follows_directory: false,
                 longest: Duration::from_secs(DAY.cast_unsigned()),
             });
+            node
+        }
+
+        /// One that boots with this error on an empty disk.
+        fn wiped(error_s: i64) -> Self {
+            let mut node = Self::rebooted(error_s);
+            let limit = node.calendar.outage_limit.as_mut().unwrap();
+            (limit.unbroken, limit.follows_directory) = (None, true);
             node
         }
 
@@ -356,6 +385,31 @@ mod tests {
             assert_eq!(node.run(1, error_s), error_s);
             assert!(node.calendar.is_settled());
             assert_eq!(node.calendar.unconfirmed_outage(node.now), None);
+        }
+    }
+
+    #[test]
+    fn an_empty_disk_settles_only_on_the_word_of_the_directory_or_a_settled_peer() {
+        let waiting = || {
+            let mut node = Node::wiped(2 * DAY);
+            node.peers = vec![(2 * DAY, false)];
+            node.calendar.observe_directory(node.now, Timestamp(0));
+            node.run(100, 2 * DAY);
+            assert!(!node.calendar.is_settled() && node.calendar.doubted(node.now).is_zero());
+            node.calendar.observe_directory(node.now, START);
+            node.run(100, 2 * DAY);
+            assert!(!node.calendar.is_settled() && !node.calendar.doubted(node.now).is_zero());
+            node
+        };
+        let (mut caught_up, mut confirmed) = (waiting(), waiting());
+
+        let recently = caught_up.now.wall - Duration::from_secs(3600);
+        (caught_up.calendar).observe_directory(caught_up.now, recently);
+        confirmed.peers.push((2 * DAY, true));
+
+        for mut node in [caught_up, confirmed] {
+            assert_eq!(node.run(1, 2 * DAY), 2 * DAY);
+            assert!(node.calendar.is_settled());
         }
     }
 

@@ -17,6 +17,7 @@ impl Replicator {
         let host = &mut self.host;
         let peers = believed_peers(&host.peers, &self.readers);
         let readings = peers.filter_map(|it| host.peers.vetted_calendar(it, now.steady));
+        host.calendar.observe_directory(now, host.directory.time());
         host.calendar.observe(now, readings);
         if let Some(leads) = host.calendar.settled_leads() {
             host.process.crash_record.note_leads(leads);

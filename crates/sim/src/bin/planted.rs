@@ -86,6 +86,10 @@ const DIRECTED: &[(&str, &str)] = &[
     ("restart-accepts-a-leap", "calendars_leap_during_a_restart"),
     ("run-on-a-stale-clock", "outage_with_a_slow_calendar"),
     ("trust-any-outage", "outage_of_two_days"),
+    (
+        "empty-disk-trusts-any-outage",
+        "outage_of_two_days_with_an_empty_disk",
+    ),
     ("trust-a-new-calendar", "calendars_wrong_at_boot"),
     (
         "start-a-clock-again",

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use reprise_node::CrashRecord;
 use reprise_os::fs::{FileExt, HeldFolder, OpenOptionsExt};
 use reprise_types::Timestamp;
 use reprise_wal::is_segment;
@@ -16,11 +17,13 @@ use super::CrumbFiles;
 use crate::limits::{LAST_TIME_TOLERANCE, LEADS_INTERVAL};
 
 const NAME: &str = "last-time";
+/// The note of a folder that began empty, until its node's calendar has settled. Its log is dated by that calendar.
+const UNKNOWN: Timestamp = Timestamp(0);
 
 /// A folder with no note, or a damaged one, goes by when its log was last written. That may be too early, which
 /// makes an outage seem longer, and is safe. An empty folder has neither.
 pub(super) fn read(data: &Path) -> Option<Timestamp> {
-    read_note(data).or_else(|| last_logged(data))
+    (read_note(data).or_else(|| last_logged(data))).filter(|it| *it != UNKNOWN)
 }
 
 fn last_logged(data: &Path) -> Option<Timestamp> {
@@ -55,7 +58,8 @@ fn write(data: &Path, time: Timestamp) -> io::Result<()> {
 pub(crate) async fn keep_last_time(record: Arc<CrumbFiles>, data: HeldFolder) {
     let mut written: Option<Timestamp> = None;
     loop {
-        if let Some(time) = record.time()
+        let unknown = record.last_time().is_none().then_some(UNKNOWN);
+        if let Some(time) = record.time().or(unknown)
             && written.is_none_or(|it| time.since(it).max(it.since(time)) > LAST_TIME_TOLERANCE)
         {
             let data = data.clone();
@@ -92,6 +96,8 @@ mod tests {
             file.set_modified(time).unwrap();
         }
         assert_eq!(read(folder.path()), Some(Timestamp(9_000_000)));
+        write(folder.path(), UNKNOWN).unwrap();
+        assert_eq!(read(folder.path()), None);
 
         write(folder.path(), Timestamp(7)).unwrap();
 

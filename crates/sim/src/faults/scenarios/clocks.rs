@@ -132,6 +132,18 @@ impl Simulation {
         self.steps_over(DAY * 2, world, before)
     }
 
+    /// The same, and one of them has lost its disk, and with it the note of when it last ran.
+    pub(super) fn outage_of_two_days_with_an_empty_disk(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(SETTLED)?;
+        let ([.., wiped], before) = (self.cast(world), self.time_of(world));
+        self.inflict(Fault::Wipe, wiped, self.now() + ms(100));
+        self.leap(DAY * 2, false, self.now() + ms(100));
+        self.logs_nothing_for(ms(70_000), world, before)?;
+        self.accept_leaps();
+        self.steps_over(DAY * 2, world, before)
+    }
+
     fn outage(&mut self, world: WorldId, span: Duration) -> Checked {
         let before = self.time_of(world);
         self.leap(span, false, self.now() + ms(100));
