@@ -676,3 +676,22 @@ fn a_tokens_rows_are_bounded_and_so_push_out_no_others() {
         .write(&cluster.plan(&lost_lives(1 << 20, 1)))
         .unwrap();
 }
+
+#[test]
+fn a_token_restores_a_life_whose_parents_row_has_been_forgotten_and_that_parent_too() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let first = [cluster.deleted("eu-a")];
+    cluster.write_as(TENANT, &cluster.plan(&first)).unwrap();
+    cluster.fill("eu-a", &first[0]).unwrap();
+    let lives = lost_lives(1, 131_071);
+    let plan = cluster.plan(&[]);
+    cluster.write(&Record { lives, ..plan }).unwrap();
+    let second = [cluster.ledger().worlds.pop_first().unwrap().1];
+    assert_eq!(cluster.ledger().life(first[0].nonce), None);
+    cluster.delete(&second[0], Vec::new());
+
+    for lives in [&second, &first] {
+        cluster.write_as(TENANT, &cluster.plan(lives)).unwrap();
+    }
+}
