@@ -129,7 +129,7 @@ fn as_pending(
         .get(&catalog.line_of(wanted.from.nonce))?;
     let is_pending = tip.life == wanted.from.nonce && catalog.pending.contains_key(&tip.line);
     let place = tip.place().filter(|_| is_pending)?;
-    Some(Target::at(session, catalog, wanted, place.position))
+    Some(Target::pending_at(session, catalog, wanted, place.position))
 }
 
 /// One cut serves every step. So a target that disagrees at the time that was asked for may still go back to where that
@@ -184,6 +184,23 @@ impl Target {
             };
             (life, position) = (catalog.life(parent.life)?, parent.position);
         }
+    }
+
+    /// The state that a name is pending at. No cluster keeps that for another which shares its archive.
+    pub(super) fn pending_at(
+        session: &Session,
+        catalog: &Catalog,
+        wanted: &Wanted,
+        position: Position,
+    ) -> Result<Self, Failure> {
+        Self::at(session, catalog, wanted, position).map_err(|failure| match failure {
+            Failure::Unreadable(problem) => Failure::Unreadable(format!(
+                "it waits to be restored from position {position}, but {problem}. If the cluster that it comes from has \
+                 run on with this archive, its retention may have removed that. Choose another state with --at, or give \
+                 the name up with `reprise world delete`"
+            )),
+            other => other,
+        })
     }
 
     fn opened(self) -> Result<Self, Failure> {

@@ -81,8 +81,9 @@ impl<'a> Selection<'a> {
         let pending = pending_of(&selection.catalog)?.into_iter();
         let wanted = Vec::from_iter(members.chain(pending.map(|it| (it.0, it.1, None))));
         let catalog = &selection.catalog;
-        let found = session.map(Work::Replay, &wanted, |it| {
-            Target::at(session, catalog, &it.0, it.1)
+        let found = session.map(Work::Replay, &wanted, |it| match it.2 {
+            Some(_) => Target::at(session, catalog, &it.0, it.1),
+            None => Target::pending_at(session, catalog, &it.0, it.1),
         });
         let mut failures = BTreeMap::new();
         for ((wanted, _, asked), target) in wanted.into_iter().zip(found) {

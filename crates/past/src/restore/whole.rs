@@ -81,7 +81,7 @@ fn fill_pending(
         (pending_of(catalog)?.into_iter()).partition(|it| except.contains(&it.0.name));
     (plan.left_out).extend(excepted.into_iter().map(|it| (it.0.name, LeftOut::Pending)));
     let targets = session.map(Work::Replay, &wanted, |it| {
-        Target::at(session, catalog, &it.0, it.1)
+        Target::pending_at(session, catalog, &it.0, it.1)
     });
     for ((wanted, _), target) in wanted.into_iter().zip(targets) {
         match target {

@@ -330,3 +330,27 @@ fn a_life_that_no_directory_has_is_known_for_a_successor_by_its_own_log() {
         assert_eq!(fleet.objections(lives(&[&beyond], at)), ["live east"]);
     });
 }
+
+#[test]
+fn a_pending_name_whose_source_another_cluster_has_let_expire_is_refused_with_a_remedy() {
+    passes(|fleet| {
+        let east = fleet.life("east");
+        fleet.lose();
+        fleet.restore(all_except(&["east"], End));
+        fleet.remove_files(&east, "");
+        let ends = format!(".ends/{}_", east.name);
+        (fleet.bucket.contents()).retain(|path, _| !path.starts_with(&ends));
+        let assert_refused = |fleet: &mut Fleet, request| {
+            let (name, failure) = fleet.failure(request);
+            let says_how = failure.to_string().contains("`reprise world delete`");
+            assert!(name == "east" && says_how, "{failure}");
+        };
+
+        assert_refused(fleet, all(End));
+        assert_refused(fleet, lives(&[&east], End));
+        fleet.lose();
+        assert_refused(fleet, all(End));
+
+        assert_eq!(names(&fleet.restore(all_except(&["east"], End))), ["west"]);
+    });
+}
