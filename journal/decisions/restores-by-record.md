@@ -65,7 +65,7 @@ the start. The server tells only the world of the larger one, and tells it the t
 The rule itself checks a token's record, since only the rule sees all of its parts. A token's ledger has just the lines that have had a name which it covers,
 and the planner takes any other peer for live. That is enough for [B4913](../bugs/backups/B4913-tenant-cannot-restore-a-trader.md): a restore that undoes nothing asks no peer.
 A token cannot claim a live world's nonce, or change a row that it does not cover. It could claim the nonce of another tenant's *deleted* world that has no row. A message
-follows a row only if the name matches too, so that diverts nothing, and the owner's record overwrites the row.
+follows a row only if the name matches too. We took that for harmless, [and were wrong](../runs/last-losses-of-restores.md#a-lying-tenant).
 A removal names its world's peers by name and nonce, since a token's ledger has no ids for the worlds of others. A token's positions are bounded. [A second reading](../runs/second-reading-of-restores-in-nodes.md) has the reasons for both.
 
 ## The fence of `--replace`

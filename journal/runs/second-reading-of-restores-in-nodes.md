@@ -41,6 +41,8 @@ The table of moved tests has a row for each group of real-node restore tests tha
 
 ## What is left
 
+Both have since been [reproduced and settled](last-losses-of-restores.md).
+
 - A tenant's record is believed about how far its world had heard. A false position for a peer whose nonce it knows would make `restore --all` go back to before that record, or refuse, while the peer lives.
   Repeated records can also push others' rows into the forgotten spans, whose list has no bound, and can keep superseding the owner's plan. Revoking the token ends only the last.
 - A cluster expires its matches without knowing of another that shares its archive. If it runs on for a whole retention, a name that the other has left pending for one of them can no longer be filled.

@@ -46,6 +46,7 @@ Disks, memory and the directory were not the limit.
 - **26 were counted as lost.** That count includes crossings that were not seen to arrive within 180 s, or whose outcome was unknown, and 77% of crossings missed. The two kinds were not kept apart.
 
 The harness now lists unknown outcomes, failed crossings and each difference from the model, and counts the checks that could not be made. [A later check](promise-check-with-the-express-path.md) tried to reproduce the duplicate, and could not.
+[A reading of that commit's harness](last-losses-of-restores.md#the-collapsed-night) shows how it gives both counts with no fault in the nodes.
 
 ### Mistakes in the method
 

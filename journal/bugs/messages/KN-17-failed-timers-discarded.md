@@ -24,6 +24,8 @@ The claim above about the manifest was wrong: the header is stored in blocks bes
 A game that fails timers by habit must not grow to those bounds and pay for them for good. So beyond the usual room, a failure takes the place of a timer that is over a day old, if the largest table has one. Nothing is discarded that revision 7 would have kept.
 My first version pushed out old timers until the weight was back where it had been. A new timer that was one byte heavier then pushed out two, and so on down to the usual room. Now it is one for one.
 
+A second reader could not refute this. A table would move the 256 MiB up to the quota, and the same three choices would be left there. To put the rest in the archive is what `reprise history` already does, and play may not wait for that.
+
 **Test.** `failed_timers::a_large_quota_has_room_for_a_burst_through_an_upgrade_and_a_restore`, and `too_many_small_timers_push_out_no_large_one`. `a_burst_uses_the_free_quota_…` keeps 96 MB of them, and was seen to fail with the feature off. `a_burst_is_bounded_by_the_quota_and_by_the_cap` shows the limit. On three real nodes, with a restart of all of them in between, 1,200 timers of 50 kB all rang when they were retried, against 333 before.
 
 **Cost.** A world with a full room of large timers holds up to 48 MiB more, which no cap counts, and writes that much more in each snapshot (reasoned). A burst holds up to 256 MiB until it is retried or dropped. By the figures above, 500,000 timers would stall an upgrade of their table for about 0.4 s, and the first failure after each snapshot for 40 ms.

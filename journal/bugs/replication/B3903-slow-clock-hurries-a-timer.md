@@ -17,5 +17,6 @@ Now a calendar that is left alone in that way neither brings a stale clock level
 
 **What is left.** A restarted world that hears only two calendars, which differ, goes by the earlier: at once if it has only two voters, or they are under a minute apart, and otherwise after the minute.
 If that one is the slow one, the time steps later, when a third is heard or the clock is put right.
+That has no fix. The two runs in which one or the other is right look the same, and either choice fires timers early in one of them. To wait for a third would stop a world that has a majority.
 
 **Cost.** After a restart, a world whose voters' clocks are over a minute apart may take no write for up to a minute.

@@ -49,4 +49,15 @@ The scenario `outage_of_a_day` is now a minute short of one.
 
 A folder with no note, as at its first start after an upgrade, goes by when its log's files were last written. `a_folder_with_no_note_goes_by_its_log` tests that. A cluster that was idle for a day, and is then upgraded and rebooted all at once, therefore needs the command too.
 
-**What is left.** A node on an empty disk takes any outage on trust, and confirms its peers. To stop that, its pings would have to say that it has no evidence. Every node that `cluster up` starts takes any outage on trust too.
+## An empty disk
+
+A node on an empty disk took any outage on trust, and confirmed its peers. We had thought that its pings would have to say that it has no evidence. They need not: it simply does not settle.
+
+**Fix.** It counts its outage from the last entry of its copy of the directory, which logs one every hour. Until it has one it settles only if a settled peer agrees, or on an operator's word. A new cluster has one as soon as it is founded.
+Its folder gets a note that says *unknown*, or a restart would go by the log that it has just written under the doubtful clock.
+
+**Tests.** The scenario `outage_of_two_days_with_an_empty_disk` failed in 4 seeds of 4 without it, which is the planted bug `empty-disk-trusts-any-outage`. One test in `peers/calendar.rs`, and one in `disk/last_time.rs`.
+
+**Cost.** A new node whose clock is over a day ahead now rings `ClockLeap`, as a rebooted one does.
+
+**What is left.** Errors of under a day, by the argument at the top. Every node that `cluster up` starts takes any outage on trust, on purpose.
