@@ -152,7 +152,9 @@ impl VettedCalendar {
     /// The outage that the calendar tells of, if that is all that keeps it from settling.
     pub(crate) fn unconfirmed_outage(&self, now: Now) -> Option<Duration> {
         let limit = self.limit_in_force(now)?;
-        Some(lead(now).since(limit.unbroken?)).filter(|it| *it > limit.longest)
+        // A leap that the steady clock has seen is no outage, and must stay withheld.
+        let vetted = lead(now) - self.trust(now).withheld;
+        Some(vetted.since(limit.unbroken?)).filter(|it| *it > limit.longest)
     }
 
     fn limit_in_force(&self, now: Now) -> Option<OutageLimit> {
@@ -411,6 +413,16 @@ mod tests {
             assert_eq!(node.run(1, 2 * DAY), 2 * DAY);
             assert!(node.calendar.is_settled());
         }
+    }
+
+    #[test]
+    fn a_leap_before_a_new_node_has_settled_is_withheld_and_is_no_outage() {
+        let mut node = Node::wiped(0);
+        node.calendar.observe_directory(node.now, START);
+        node.run(1, 0);
+
+        assert_eq!((node.run(10, 2 * DAY), node.withheld_s()), (0, 2 * DAY));
+        assert!(node.calendar.is_settled());
     }
 
     #[test]
