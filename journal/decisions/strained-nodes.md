@@ -99,7 +99,7 @@ A client whose round trip is over 40 ms above its link's shortest now waits six 
 | Everything, in a build with assertions | 4,640 (60%) | 100% | 100% | 809 |
 | The same with 1,000 TypeScript players, and 3% stolen | 2,850 (60%) | 39% | 16% | A miss |
 
-So the cliff is at about nine packets a second for each player, whatever share that is. The earlier runs that collapsed "at 60%" had measured a low need, and were capped at seven or eight. At 80% every run answered every call within a second. C# was only tried with 120 players, at 90%.
+So the cliff is at about nine packets a second for each player, whatever share that is. The earlier runs that collapsed "at 60%" had measured a low need, and were capped at seven or eight. At 80% every run answered every call within a second. [With equal numbers](../runs/squeezes-and-failovers-again.md), TypeScript holds at 60% too. C# was only tried with 120 players, at 90%.
 
 | | Before | After | Target |
 |---|---|---|---|

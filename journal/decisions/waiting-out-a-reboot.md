@@ -49,5 +49,6 @@ The longest wait is that of a connection which has lost packets at the cap, so i
 ## What stands in the way
 
 - **Every player ends up on the survivor.** A rebooted node that is ready soon used to get some by the luck of their retries. A large world's are then invited back, but a small world's stay a minute. In these runs the survivor stayed near its cap, with a reply p99 of up to 700 ms, where two of the old runs' had under 100.
+- A client that knows only one node, and is held there, asks a stranger after 10 s in place of 5.
 - The rest of the wait is the backlog: 3,000 players' six seconds of calls, and their views, through one capped node.
 - In a cluster of more than three nodes, a client asks a stranger once most of its nodes have been silent for 5 s, and gives up its place to do so. So a slow reboot still costs the survivor a handshake for each player every 5 to 10 s.
