@@ -99,3 +99,33 @@ The cold run lost `time_alone::a_lone_voter_that_is_put_back_behind_its_read_cop
 But a copy that is not yet ready passes queries on. The reader's log shows that it was still fetching its first snapshot, so it had nothing to go on from. `wait_for_notes` now also waits until the node's own copy serves that position.
 
 The old failures did not recur, so their causes are still unknown. By reading, `matches_are_made_and_sleep_through_the_faults` asserts a timing: a party looks once, after 1.5 s, whether its match is asleep, and the run fails if none ever was. A fault test's timing is not ours to change on a guess, so it stands.
+
+## The gate's figures at revision 8
+
+CI still refused about half of the batches, each over a different test. The last was [Mono's exit](../bugs/clients/mono-crashed-at-exit.md).
+So the 998 tests on real nodes were run again and again, 12 to 24 at a time, on 20 cores that were shared with other work at a load of 130 to 260.
+
+| Run | Tests that ended | Failed |
+|---|---|---|
+| All of them, at 94ea0e5d with the fix for Mono | 997 | 1 |
+| 29 that are new since 34c6607e or start Mono, three times | 87 | 0 |
+| The first third, with the fix for history | 329 | 0 |
+| A whole gate with both fixes: 3,418 tests in 792 s | 998 | 0. Three other tests failed, each over a real fault |
+| The three that share the mended waits, three times | 9 | 0 |
+| Fault tests and those of failover, while the host took 17 to 31% of the time | 112 | 5 |
+
+**Ten clean runs are still owed.** Even the first five rows, with one failure in 2,420, would have a third of batches fail. That rate is from a machine far busier than CI's, and rests on one failure, which is mended.
+
+| Test | Cause | Now |
+|---|---|---|
+| The Unity package, in CI | Mono's exit, in 1.7% of runs under load. The test of matches had the same fault | The client is fixed: 0 of 5,000 |
+| `poisoned_past::a_page_of_history_that_meets_an_abort_…` | The child that makes a page has the lowest priority, and got no answer out in 60 s. The console's test took 927 s in that run | Tests keep that child at its node's priority, but for the one that looks at it. The console's took 78 s |
+| `restored_machines::a_process_that_comes_back_…`, in another run | It waited for words that the node had also logged at an earlier start, and then asked while the node was starting again | It reads only the new process's log |
+| `snapshots::a_snapshot_that_no_majority_…`, found by reading the other waits on logs | Every node logs its words at the start, so it never waited | It reads only new lines |
+| Three fault tests, four times in all | Liveness, and calls that were still open at the end. No answer was wrong. Three failures came with six fault tests and Clippy at once, and those tests then passed without the others. The fourth came at a load of 600, when a flush took 117 to 373 ms | **Not mended.** Starvation is likely, but no older build was run beside them |
+| `matches::a_match_expires_although_a_hub_…` | At that load too. Probably each exchange outlasted the timer's 2 s, so the outbox was never empty | **Not mended** |
+
+**Fresh seeds.** 26 property tests and the stories of prediction drew a new seed in each run of the gate. `./x test` and `./x check` now fix it, and `./x nightly` draws new ones.
+None failed under a fresh seed, in nine runs of each property test and four of each story. The simulator's seeds were already fixed, but any change to the core reshuffles them, so the gate must be run on the very commit that is handed in.
+
+**Other runtimes.** DuckDB's Python exited cleanly in 600 of 600 runs. Node, Java, .NET and Chromium had no loop of their own, and none failed at exit in the runs above.
