@@ -63,6 +63,8 @@ install_manual() {
     find README.md CHANGELOG.md deploy docs -type f -regextype egrep \
         -regex '.*(\.(md|jpg|png|svg|toml|ya?ml|service|gitignore)|Containerfile)' \
         -exec cp --parents --no-preserve=mode -t "$1" {} +
+    # The page of recipes only points at these.
+    cp --parents --no-preserve=mode -t "$1" examples/recipes/{src/*.ts,client/*.js}
 }
 
 package_archive() {

@@ -75,6 +75,7 @@ fn the_archive_leads_through_the_tutorial_with_no_rust() {
     home.sh("mkdir unpacked; tar -xf packages/reprise-*.tar.gz --strip-components 1 -C unpacked");
 
     assert_says(home.sh("grep '^====' unpacked/NOTICE"), "wasmtime v");
+    home.sh("cd unpacked/examples/recipes; test -f src/market.ts -a -f client/recipes.js");
     home.follow_tutorial_without_rust("unpacked");
 }
 
