@@ -27,7 +27,7 @@ Then every disk is wiped, and `restore --all` fills new clusters: at the end, an
 | `stops`, 3 nodes | Kills of old and new nodes, `--max-revision`, two nodes going back | 94ea0e5d | 290,318 | None | Not kept | None | Not kept |
 | `faults`, 3 nodes | A reboot, three wiped disks, a pause, a kill of all | 94ea0e5d | Not kept | 24,039 | 38 | All four | 24 s |
 | `zones`, 9 nodes | A zone at a time, a node away for 40 s, a wiped disk | 94ea0e5d | 236,701 | 26,442 | 59 | All four | 41 s |
-| `shuffled`, 5 nodes | Three reboots, four kills, a wiped disk | Later† | 225,626 | 28,848 | 55 | End, before | 42 s |
+| `shuffled`, 5 nodes | Four reboots, four kills, a wiped disk | Later† | 225,626 | 28,848 | 55 | End, before | 42 s |
 | `stops` | As above | Later† | 172,077 | 24,039 | 48 | End, before | 17 s |
 | `faults` | As above | Later† | 218,354 | 28,848 | 51 | End | 24 s |
 
@@ -55,7 +55,7 @@ f116f0ee's own tests were run with 94ea0e5d's binary in place of theirs, and wit
 | The metrics and alerts that its manual names | All exist | |
 
 Four of the twelve wait for revision 7, one reads a log with the old library, and one wants every metric in the old manual. Three have a mock that never answers a second request on a connection.
-Two are steps that the changelog had: a `numeric` parameter, and 409 for another administrator's key. The last was a missing step: a world that lives on under a new name is not restored again. That refusal keeps a message from running twice, so it stays.
+Two are steps that the changelog had: a `numeric` parameter, and 409 for another administrator's key. The last was a missing step: a world that lives on under a new name is not restored again. Two worlds cannot both take its place, so the refusal stays.
 
 The tutorial has not changed by a word, so today's tests follow the old one in both languages. Nor has the source of any module but Lanternfall's and `prospecting`.
 The old Lanternfall in Rust, and the old bank in TypeScript, were built with today's SDKs and published over their old builds, with no change of schema. The old Rust client's source was not built again.
@@ -83,7 +83,7 @@ A new game, in Rust and in TypeScript, was made outside the checkout with the co
 
 A tick that outgrew its budget showed in `status`, `logs` and the console, with its line. A real Prometheus, with the packaged rules, paged after 18, 27 and 22 s. With `budget_left()` the same tick went on, in both languages. A failing HTTP call showed its error and attempts, and npm's progress was printed.
 
-**C#'s figures are worse than [those on quiet cores](../decisions/csharp-garbage.md).** The world failed over eleven times meanwhile, and a view that is loaded again allocates its rows, which is the likely cause. At a load of 600 it was up to 204 bytes for a large view.
+**C#'s figures are worse than [those on quiet cores](../decisions/csharp-garbage.md).** The world failed over about ten times meanwhile, and a view that is loaded again allocates its rows, which is the likely cause. At a load of 600 it was up to 204 bytes for a large view.
 In that run, up to 138 of 200 steps did not show at once. That fits the limit of 64 unsettled predictions, but the reasons were not printed.
 
 A round trip of 30 ms on the 100 ms link looked like a bug. The first estimate is half the time that a socket takes to open, and my delay spared the handshake.
