@@ -113,4 +113,4 @@ With 3,000 watchers none was refused, but the scans made that run take 19 s in p
 
 - The nodes' whole processor time was the first measure. Pings to 3,000 idle sockets hid every query but the samples.
 - One thread ran the model and all the clients. Whenever it was starved for 15 s, the nodes closed them all, and they never all got back. Nine large runs were lost so, or to connections that timed out.
-- The script at first printed only three kinds of trouble, and moves between nodes could fill those. That would have hidden a wrong row in Gavel's rank and five above at the large size, in the third run of Marches after the fix, and in its run with 3,000. Only the rank was run again to its end, and it was right.
+- The script at first printed only three kinds of trouble, and moves between nodes could fill those. That would have hidden a wrong row in Gavel's rank and five above at the large size, in the third run of Marches after the fix, and in its run with 3,000. The first two were run again, and were right.
