@@ -42,8 +42,10 @@ pub struct Samples {
 
 /// What came of one request.
 pub enum SampleOutcome {
-    /// None of its tables has changed, or all of its watchers have been reading too much.
+    /// None of its tables has changed.
     Skipped,
+    /// All of its watchers have been reading too much, so it is still due.
+    Unpaid,
     /// It was run.
     Taken {
         /// Of its rows.

@@ -109,6 +109,8 @@ pub(crate) const CLOSED_SOCKET_TIME: Duration = Duration::from_secs(1);
 /// The queries with `EVERY` that are run together, and the least time between two such rounds of a world.
 pub(crate) const MAX_SAMPLES_PER_ROUND: usize = 1024;
 pub(crate) const LEAST_SAMPLE_ROUND_GAP: Duration = Duration::from_millis(10);
+/// Those that no watcher could pay for are tried again together, at each multiple of this.
+pub(crate) const UNPAID_SAMPLE_RETRY_US: i64 = 50_000;
 /// Each has rounds of its own: the queries that read up to so many rows. A player's read no more than the third.
 pub(crate) const SAMPLE_SIZES: [usize; 4] = [1 << 14, 1 << 18, 1 << 21, usize::MAX];
 /// Where players take turns, a run counts as this many rows more than it last read.

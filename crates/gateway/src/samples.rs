@@ -22,7 +22,7 @@ use self::turns::Turns;
 use super::Gateway;
 use crate::limits::{
     LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES,
-    SAMPLE_TURN_ROWS,
+    SAMPLE_TURN_ROWS, UNPAID_SAMPLE_RETRY_US,
 };
 
 /// A view has one for each such query, and drops it to be sent no more.
@@ -69,6 +69,33 @@ struct Series {
     due_at: Moment,
     /// What its last run cost, or the least that its next will.
     rows: usize,
+    /// Since when none of its watchers has been able to pay for it.
+    unpaid_since: Option<Moment>,
+}
+
+impl Series {
+    /// Notes what came of a run in a round of that size, and returns when it is next due.
+    fn note_outcome(&mut self, outcome: &SampleOutcome, size: usize, now: Moment) -> Moment {
+        match outcome {
+            SampleOutcome::TooLarge => {
+                reached("node: a sample is too large for its round");
+                self.rows = SAMPLE_SIZES[size] + 1;
+                return self.due_at;
+            }
+            // At its own rate, it would lose an allowance that returns to a more frequent query every time.
+            SampleOutcome::Unpaid => {
+                reached("node: a sample waits for its watchers' allowance");
+                self.unpaid_since.get_or_insert(now);
+                return Moment((now.0 / UNPAID_SAMPLE_RETRY_US + 1) * UNPAID_SAMPLE_RETRY_US);
+            }
+            &SampleOutcome::Taken { rows, .. } => self.rows = rows,
+            SampleOutcome::Skipped | SampleOutcome::Failed(_) => {}
+        }
+        self.unpaid_since = None;
+        let gap = self.query.sample_gap().expect("it has a rate");
+        // One that is late does not make up for it, and still leaves half a gap.
+        (self.due_at + gap).max(now + gap / 2)
+    }
 }
 
 struct SampleWatcher {
@@ -110,6 +137,7 @@ impl Sampling {
             turns: 0,
             due_at: now,
             rows: 0,
+            unpaid_since: None,
         });
         let subscription = Subscription::default();
         series.watchers.push(SampleWatcher {
@@ -167,13 +195,15 @@ impl WorldSamples {
         self.until_sweep += LEAST_UNSWEPT_SAMPLE_WATCHERS;
     }
 
-    /// Puts the series that have come due in the queues of their sizes.
+    /// Puts the series that have come due in the queues of their sizes. Those that have been unpaid for longest go first.
     fn queue_due(&mut self, now: Moment) {
+        let mut due = Vec::new();
         while let Some(&(at, id)) = self.due.first().filter(|it| it.0 <= now) {
             self.due.pop_first();
-            if self.watched(id).is_none() {
-                continue;
-            }
+            due.extend((self.watched(id)).map(|it| (it.unpaid_since.unwrap_or(at), at, id)));
+        }
+        due.sort_unstable();
+        for (_, at, id) in due {
             let series = self.series.get_mut(&id).expect("it is watched");
             series.due_at = at;
             let size = SAMPLE_SIZES.partition_point(|&most| most < series.rows);
@@ -272,17 +302,7 @@ impl Gateway {
             let Some(mut series) = samples.series.remove(&id) else {
                 continue;
             };
-            let gap = series.query.sample_gap().expect("it has a rate");
-            // One that is late does not make up for it, and still leaves half a gap.
-            let mut next = (series.due_at + gap).max(self.now + gap / 2);
-            match outcome {
-                SampleOutcome::TooLarge => {
-                    reached("node: a sample is too large for its round");
-                    (series.rows, next) = (SAMPLE_SIZES[size] + 1, series.due_at);
-                }
-                SampleOutcome::Taken { rows, .. } => series.rows = rows,
-                _ => {}
-            }
+            let next = series.note_outcome(&outcome, size, self.now);
             self.hand_out_sample(&mut series, found.position, outcome);
             let samples = self.sampling.of(world);
             samples.series.insert(id, series);
@@ -295,7 +315,7 @@ impl Gateway {
         let is_there = |it: &&mut SampleWatcher| it.subscription.strong_count() > 0;
         let watchers = series.watchers.iter_mut().filter(is_there);
         match outcome {
-            SampleOutcome::Skipped | SampleOutcome::TooLarge => {}
+            SampleOutcome::Skipped | SampleOutcome::Unpaid | SampleOutcome::TooLarge => {}
             SampleOutcome::Failed(error) => {
                 // Each then restores its view, and is told which query cannot be in it.
                 let error = no_longer_possible(&error);
@@ -365,6 +385,14 @@ mod tests {
 
     /// Has each player watch a query of their own, which last read so many rows. All are then due.
     fn watching(players: &[(u128, usize)]) -> (Sampling, Vec<Subscription>) {
+        watching_at(players, |_| 1000)
+    }
+
+    /// The same, with a gap of its own for each series, of a second at most.
+    fn watching_at(
+        players: &[(u128, usize)],
+        gap_ms: impl Fn(u64) -> u64,
+    ) -> (Sampling, Vec<Subscription>) {
         let table = Table {
             name: "spot".to_owned(),
             kind: TableKind::Rows,
@@ -382,7 +410,7 @@ mod tests {
         let (mut sampling, mut subscriptions) = (Sampling::default(), Vec::new());
         for (id, &(player, rows)) in (1..).zip(players) {
             let (sql, player) = (
-                format!("SELECT * FROM spot WHERE id = {id} EVERY 1 S"),
+                format!("SELECT * FROM spot WHERE id = {id} EVERY {} MS", gap_ms(id)),
                 Identity::guest(player),
             );
             let (query, watcher) = (
@@ -411,6 +439,36 @@ mod tests {
         let rounds = [0, 1, 2, 3].map(|size| next_round(&mut sampling, size));
 
         assert_eq!(rounds, [vec![2], vec![3], vec![], vec![]]);
+    }
+
+    #[test]
+    fn a_frequent_query_does_not_take_all_of_an_allowance_that_is_short() {
+        let (mut sampling, _watched) = watching_at(&[(1, 10); 2], |id| [50, 500][id as usize - 1]);
+        let (mut in_debt_until, mut runs) = (Moment(0), [0; 2]);
+
+        for now in (100..6000).map(|it| Moment(it * 10_000)) {
+            sampling.of(WORLD).queue_due(now);
+            for id in next_round(&mut sampling, 0) {
+                let mut outcome = SampleOutcome::Unpaid;
+                if now >= in_debt_until {
+                    in_debt_until = now + Duration::from_millis(2720);
+                    runs[id as usize - 1] += 1;
+                    outcome = SampleOutcome::Taken {
+                        digests: Digests::default(),
+                        difference: None,
+                        whole: None,
+                        rows: 10,
+                    };
+                }
+                let samples = sampling.of(WORLD);
+                let series = samples.series.get_mut(&id).unwrap();
+                samples
+                    .due
+                    .insert((series.note_outcome(&outcome, 0, now), id));
+            }
+        }
+
+        assert_eq!(runs, [11, 11]);
     }
 
     #[test]

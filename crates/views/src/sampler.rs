@@ -81,7 +81,7 @@ impl Sampler {
         let tuning = &self.place.process.config.tuning;
         let permit = |&it| Some((it, self.read_limiter.permit_quietly(it, tuning, self.now)?));
         let Some((payer, permit)) = request.payers.iter().find_map(permit) else {
-            return SampleOutcome::Skipped;
+            return SampleOutcome::Unpaid;
         };
         reached("views: a query is sampled");
         let (viewer, read) = (payer.identity(), (&self.tables, self.secret));
