@@ -8,6 +8,7 @@ One machine cannot answer: it holds a fifth of these players, its processes lose
 A second question is left from [the nights of 250,000](where-the-time-goes.md): **how many of a node's packets go to players, and how many to peers?**
 
 The night was then run again after each group of changes that it called for, to see **whether they hold on machines whose network is full,** which one machine only imitates.
+The fifth asks two things that one machine is too small for: whether [held hellos](../decisions/a-reboot-beside-a-lost-zone.md) shorten the wait of thousands of players at a real reboot, and whether nodes of eight cores answer sooner once they use their idle ones.
 
 ## The answer
 
