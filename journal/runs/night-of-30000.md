@@ -9,6 +9,7 @@ A second question is left from [the nights of 250,000](where-the-time-goes.md): 
 
 The night was then run again after each group of changes that it called for, to see **whether they hold on machines whose network is full,** which one machine only imitates.
 The fifth asks two things that one machine is too small for: whether [held hellos](../decisions/a-reboot-beside-a-lost-zone.md) shorten the wait of thousands of players at a real reboot, and whether nodes of eight cores answer sooner once they use their idle ones.
+It differed from the fourth in both directions, on other hosts. So the builds before and after then took turns on one set of machines, to tell the changes from the hosts.
 
 ## The answer
 
