@@ -17,8 +17,8 @@ pub(super) struct Needed<'a> {
     session: &'a Session<'a>,
     catalog: &'a Catalog<'a>,
     at: Point,
-    /// The lives that have rows, by line.
-    lives: BTreeMap<u64, Vec<&'a Life>>,
+    /// The lives that have rows, and the successors that the refused restore has met, by line.
+    lives: BTreeMap<u64, Vec<Life>>,
     /// The named worlds, and those that have been added, by line.
     targets: BTreeMap<u64, Target>,
     /// The live worlds whose names their lines did not have at the point, by line.
@@ -54,7 +54,9 @@ impl<'a> Needed<'a> {
             names: BTreeSet::new(),
             is_enough: false,
         };
-        for life in catalog.ledger.lives.values() {
+        // A line may have had a name at the point that no row has, since a lost cluster gave it.
+        let rows = catalog.ledger.lives.values().cloned();
+        for life in rows.chain(catalog.found_successors()) {
             needed.lives.entry(life.line).or_default().push(life);
         }
         while needed.widen() {}
@@ -149,7 +151,7 @@ impl<'a> Needed<'a> {
 
     /// The lives of a line. Only the archive has those that a lost cluster made after the cut which this one came from.
     fn lives_of(&self, met: &Life) -> Result<Vec<Life>> {
-        let rows = self.lives.get(&met.line).into_iter().flatten().copied();
+        let rows = self.lives.get(&met.line).into_iter().flatten();
         let known = Vec::from_iter(rows.chain([met]));
         let mut lives = Vec::from_iter(known.iter().copied().cloned());
         for name in BTreeSet::from_iter(known.iter().map(|it| &it.name)) {

@@ -599,3 +599,28 @@ fn a_tenant_restores_a_trader_unless_what_it_undoes_reaches_another_tenants_worl
         );
     });
 }
+
+#[test]
+fn a_peer_is_asked_for_by_a_name_that_only_a_lost_cluster_had_for_it() {
+    passes(|fleet| {
+        let (early, first) = (trade(fleet), fleet.delete("east"));
+        fleet.restore(renamed(&first, "orient", End));
+        fleet.ship("west", "orient");
+        let (lost, late) = (["west", "orient"].map(|it| fleet.life(it)), fleet.point());
+        fleet.wait(60);
+        fleet.lose();
+        fleet.restore(all(early));
+        fleet.ship("west", "east");
+        fleet.delete("west");
+
+        let (needed, to_delete) = fleet.needed(lives(&[&lost[0]], late));
+
+        assert_eq!(
+            (needed.join(" "), to_delete.join(" ")),
+            ("orient".into(), "east".into())
+        );
+        fleet.delete("east");
+        fleet.restore(lives(&[&lost[0], &lost[1]], late));
+        fleet.assert_each_crate_is_in_one_place();
+    });
+}
