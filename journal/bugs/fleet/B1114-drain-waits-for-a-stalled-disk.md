@@ -11,3 +11,5 @@ With a fifth node, a repair would replace it. Without the reboot the drain ends.
 Ending the drain would only swap one of two working voters for another. The operator is not misled, since the drain does not return.
 
 **Test.** `a_drain_ends_beside_a_voter_that_has_rebooted_onto_a_stalled_disk` in the simulator's `scenarios/repairs.rs`, which is expected to fail. Its twin without the reboot passes.
+
+Seed 950005262 of 2f98b0dfc is the same with a full disk.

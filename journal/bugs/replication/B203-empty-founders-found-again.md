@@ -16,3 +16,4 @@ This is also B206, and the simulator's seed 40083547.
 
 **Cost.** If every founder that saw the order loses its disk before the first entry, all must be emptied and the order given again. Seed 930007906 met that: a power cut came a millisecond after the order, and the only witness was then wiped. The nodes say only that they know of no primary.
 So did seeds 940006674, 940012113 and 940024783. `a_cluster_begins_although_the_only_founder_that_saw_the_order_is_wiped`, in the simulator's `scenarios/seats.rs`, shows it and is expected to fail. Its twin without the wipe passes.
+Seeds 950005825 and 950006721 of 2f98b0dfc met it too.
