@@ -2,7 +2,7 @@
 
 **Open.** **Found by** seed 950005471 of 2f98b0dfc.
 
-**How it showed.** A bit had flipped in one copy's module. The new match refused the first step of its filling, since the module was not valid, and so all the rest. The operator was told `too_large`, of a template of 20 bytes.
+**How it showed.** A bit had flipped in the module of one copy, which we infer to be the one that lent the template. The new match refused the first step of its filling, since the module was not valid, and so all the rest. The operator was told `too_large`, of a template of a few bytes.
 
 **Cause.** A primary that has logged every step and finds the match unopened takes the reason to be its quota (`Filling::Refused`). It does not look at what the step was answered.
 
