@@ -1,9 +1,9 @@
 #!/bin/bash
 # Runs scenarios on 32 cores, and prints a line for each. Usage, in a checkout: THIS modules [NAME...], then THIS SCENARIO...
-# BENCH names another checkout's harness. No scenario is begun that may outlast LAST, in seconds since 1970.
+# BENCH names another checkout's harness, and CORES fewer cores. No scenario is begun that may outlast LAST, in seconds since 1970.
 bench=${BENCH:-$PWD/target/release/reprise-bench} binary=$PWD/target/release/reprise
 export REPRISE_MODULES=$PWD/modules
-out=$(mktemp -d)
+out=$(mktemp -d) all=${CORES:-0-31}
 
 # Usage: run NAME CORES SECONDS KEYS ARGUMENT...
 run() {
@@ -29,17 +29,17 @@ world='reply_p50_ms reply_p99_ms reply_p999_ms watcher_p99_ms longest_stall_ms g
     thread_us_per_action server_memory_gb packets_per_player_s wire_bytes_per_player_s entry_s'
 slice='us_per_action reply_p50_ms reply_p99_ms watcher_p50_ms watcher_p99_ms server_cores server_memory_gb generator_lag_p99_ms'
 queries='shapes shapes_refused calls_refused watchers_closed shapes_over_33_us worst_us_per_action worst_mb'
-faults=$(echo {primary,replica}_{kill,pause,cut,stall,one_way,isolate,terminate}_gap_ms)
+faults=$(echo {primary,replica}_{kill,pause,cut,stall,one_way,isolate,terminate}_{gap,views}_ms)
 
 scenario() {
     case $1 in
-        transfer) run "$1" 0-31 70 'per_s p99_ms server_cores thread_us_per_action best_per_s best_in_flight' \
+        transfer) run "$1" "$all" 70 'per_s p99_ms server_cores thread_us_per_action best_per_s best_in_flight' \
             transfer --no-peers --seconds 10 ;;
-        busy-world) run "$1" 0-31 100 "$world" busy-world --seconds 20 ;;
-        capacity-*) run "$1" 0-31 130 "$world" capacity --players "${1#*-}" --seconds 20 ;;
-        failover) run "$1" 0-31 180 "lost duplicated faults worst_gap_ms views_current_p99_ms watcher_gap_ms hand_over_ms
+        busy-world) run "$1" "$all" 100 "$world" busy-world --seconds 20 ;;
+        capacity-*) run "$1" "$all" 130 "$world" capacity --players "${1#*-}" --seconds 20 ;;
+        failover) run "$1" "$all" 180 "lost duplicated faults worst_gap_ms views_current_p99_ms watcher_gap_ms hand_over_ms
             views_reloaded $faults" failover --repeats 1 --gb 0.2 ;;
-        fleet) run "$1" 0-31 260 'server_cores server_memory_gb memory_over_rows worst_world_reply_p99_ms reply_p50_ms reply_p99_ms
+        fleet) run "$1" "$all" 260 'server_cores server_memory_gb memory_over_rows worst_world_reply_p99_ms reply_p50_ms reply_p99_ms
             watcher_p99_ms generator_lag_p99_ms node_loss_gap_ms repair_s repair_reply_p99_ms repair_misses most_moves_of_a_world
             packets_per_player_s wire_bytes_per_player_s' fleet --no-idle-cost --seconds 15 ;;
         two-cores)
@@ -47,30 +47,30 @@ scenario() {
             run 1000 10-19 150 "$slice" fleet-capacity --players 6000 &
             run 1200 20-31 150 "$slice" fleet-capacity --players 7200 &
             wait ;;
-        six-cores-*) run "$1" 0-31 150 "$slice" fleet-capacity --node-cores 6 --players $((18 * ${1##*-})) --seconds 10 ;;
-        launch-night) run "$1" 0-31 260 'lost duplicated unchecked players players_kept_out operator_commands server_cores
+        six-cores-*) run "$1" "$all" 150 "$slice" fleet-capacity --node-cores 6 --players $((18 * ${1##*-})) --seconds 10 ;;
+        launch-night) run "$1" "$all" 260 'lost duplicated unchecked players players_kept_out operator_commands server_cores
             quarter_load_cores server_memory_gb reply_p99_ms worst_world_reply_p99_ms watcher_p99_ms generator_lag_p99_ms rollout_s
             fault_reply_p99_ms worst_gap_ms most_moves_of_a_world matches matches_missed match_entry_p99_ms crossings_missed' \
             launch-night --load 0.5 --seconds 80 ;;
-        large-world) run "$1" 0-31 800 "$world state_gb resident_gb peak_memory_ratio disk_gb_per_copy rebuild_s rebuild_reply_p999_ms
+        large-world) run "$1" "$all" 800 "$world state_gb resident_gb peak_memory_ratio disk_gb_per_copy rebuild_s rebuild_reply_p999_ms
             rebuild_stall_ms cold_start_s replayed replay_per_s" large-world ;;
-        small-world | boxes) run "$1" 0-31 100 "$world" "$1" --seconds 20 ;;
-        groups) run "$1" 0-31 100 "$world dropped_clients" groups --seconds 20 ;;
-        crowd) run "$1" 0-31 100 "$world crowd_watcher_p99_ms crowd_reply_p99_ms others_reply_p99_ms" crowd --seconds 20 ;;
-        rankings) run "$1" 0-31 140 "$world refused job_s job_reply_p99_ms kill_reply_p99_ms views_reloaded
+        small-world | boxes) run "$1" "$all" 100 "$world" "$1" --seconds 20 ;;
+        groups) run "$1" "$all" 100 "$world dropped_clients" groups --seconds 20 ;;
+        crowd) run "$1" "$all" 100 "$world crowd_watcher_p99_ms crowd_reply_p99_ms others_reply_p99_ms" crowd --seconds 20 ;;
+        rankings) run "$1" "$all" 140 "$world refused job_s job_reply_p99_ms kill_reply_p99_ms views_reloaded
             players_who_missed_events" rankings --seconds 20 ;;
-        timers) run "$1" 0-31 100 "$world tick_late_p99_ms burst_drain_s" timers --seconds 20 ;;
-        thinkers) run "$1" 0-31 100 "$world refused thought_p99_ms" thinkers --seconds 10 ;;
-        rush) run "$1" 0-31 110 'refused recovery_s fullest_node_share steady_p99_ms' rush --seconds 20 ;;
-        runaway) run "$1" 0-31 120 'stop_ms others_reply_p99_ms longest_stall_ms others_misses calm_p99_ms lone_p99_ms blight_p99_ms
+        timers) run "$1" "$all" 100 "$world tick_late_p99_ms burst_drain_s" timers --seconds 20 ;;
+        thinkers) run "$1" "$all" 100 "$world refused thought_p99_ms" thinkers --seconds 10 ;;
+        rush) run "$1" "$all" 110 'refused recovery_s fullest_node_share steady_p99_ms' rush --seconds 20 ;;
+        runaway) run "$1" "$all" 120 'stop_ms others_reply_p99_ms longest_stall_ms others_misses calm_p99_ms lone_p99_ms blight_p99_ms
             long_p99_ms' runaway --seconds 10 ;;
-        overload) run "$1" 0-31 180 'goodput_ratio recovery_s peak_memory_ratio peak_per_s offered_ratio answered_p99_ms' overload ;;
-        hostile) run "$1" 0-31 200 'others_reply_p99_ms neighbour_reply_p99_ms honest_refused peak_memory_ratio breaches' \
+        overload) run "$1" "$all" 180 'goodput_ratio recovery_s peak_memory_ratio peak_per_s offered_ratio answered_p99_ms' overload ;;
+        hostile) run "$1" "$all" 200 'others_reply_p99_ms neighbour_reply_p99_ms honest_refused peak_memory_ratio breaches' \
             hostile --seconds 5 ;;
-        heavy-calls) run "$1" 0-31 220 "$world restart_s return_s rebuild_s healing_reply_p99_ms healing_misses cold_start_s
+        heavy-calls) run "$1" "$all" 220 "$world restart_s return_s rebuild_s healing_reply_p99_ms healing_misses cold_start_s
             playing_memory_over_rows memory_over_rows" heavy-calls --seconds 20 ;;
-        crossing) run "$1" 0-31 120 'lost duplicated crossings_per_s crossing_p99_ms reply_p99_ms' crossing --seconds 12 ;;
-        idle-fleet) run "$1" 0-31 240 'worlds made_per_s idle_kb_per_copy idle_cores wake_p99_ms wake_s_per_gb create_p99_ms
+        crossing) run "$1" "$all" 120 'lost duplicated crossings_per_s crossing_p99_ms reply_p99_ms' crossing --seconds 12 ;;
+        idle-fleet) run "$1" "$all" 240 'worlds made_per_s idle_kb_per_copy idle_cores wake_p99_ms wake_s_per_gb create_p99_ms
             match_p99_ms' idle-fleet --worlds 4000 --large 1 ;;
         # These need few cores, so they share the machine.
         side-by-side)
