@@ -319,9 +319,10 @@ pub(super) fn is_gone(
     }
 
     let host = &context.host;
-    let is_willing = |node| match node == group.life().node {
-        true => host.is_willing_to_lead(),
-        false => host.peers.is_willing_to_lead(node),
+    // A node that only stutters would rather not lead, and is as sound a voter as any.
+    let can_vote = |node| match node == group.life().node {
+        true => host.is_able_to_lead(),
+        false => host.peers.can_vote(node),
     };
     // With a stand-in the change could not commit, and the absent voter would be no help once it was back.
     let is_seated = |it: VoterId| {
@@ -329,7 +330,7 @@ pub(super) fn is_gone(
             .life(it.node)
             .is_some_and(|life| life.nonce == it.nonce)
     };
-    let is_sound = |it: VoterId| is_willing(it.node) && is_seated(it);
+    let is_sound = |it: VoterId| can_vote(it.node) && is_seated(it);
     let mut others = (group.configuration().lives()).filter(|it| it.node != seat.node);
     // The directory's word shows that it is more than this node's link to it that has failed.
     let is_gone = others.all(is_sound) && !is_disputed && !host.directory.is_up(seat.node);

@@ -4,6 +4,7 @@ use reprise_types::{NodeId, probe};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -44,6 +45,24 @@ impl Simulation {
             self.cast(world)[0] != primary,
             "a primary that stutters keeps the lead from voters that have recovered"
         );
+        self.finish()
+    }
+
+    /// The dead machine's seat is given up as soon as ever, so the voter that stutters may then reboot.
+    pub(super) fn machine_dies_beside_a_voter_that_stutters(&mut self) -> Checked {
+        let world = self.play()?;
+        self.run_for(ms(2000))?;
+        let [_, slow, dead] = self.cast(world);
+        self.stutter_for(&[slow], 5)?;
+        self.doom(Fault::Stop(Ending::PowerCut), dead);
+        self.stutter_for(&[slow], 8)?;
+        require!(
+            Promise::Progress,
+            !self.voters(world).contains(&dead),
+            "a dead machine keeps its seat beside a voter that stutters"
+        );
+        self.reboot(slow, ms(500));
+        self.until_served(world)?;
         self.finish()
     }
 
