@@ -16,7 +16,7 @@ These describe the present design, unless they are listed as replaced.
 | State | [The store](decisions/store.md), [making an action cheap](decisions/prefetching.md), [and cheaper](decisions/cheaper-execution.md), [page faults](decisions/page-faults.md), [snapshots](decisions/snapshots.md), [large worlds](decisions/large-worlds.md), [replay by measured time](decisions/measured-replay.md), [a snapshot's sections](decisions/snapshot-sections.md), [auditing played worlds](decisions/auditing-played-worlds.md), [a guided build](decisions/guided-build.md) |
 | Modules | [Metering](decisions/metering.md), [resetting memory](decisions/sandbox-reset.md), [the SDK](decisions/module-sdk.md), [building them](decisions/building-modules.md), [large modules](decisions/large-modules.md), [static data and declared memory](decisions/declared-memory.md), [Lanternfall](decisions/lanternfall.md), [its page](decisions/lanternfalls-page.md), [live upgrades](decisions/upgrades.md), [the first ten minutes](decisions/first-ten-minutes.md), [the TypeScript engine](decisions/typescript-engine.md), [its second loop](decisions/typescript-steps.md), [its SDK](decisions/typescript-sdk.md), [where a call's work goes](decisions/where-work-goes.md), [declarations with no effect](decisions/unused-declarations.md), [failed timers](decisions/failed-timers.md), [a floor for the fuel](decisions/fuel-floor.md) |
 | Replication | [Voters are lives](decisions/lives.md), [modelling them](decisions/modelling-replication.md), [the log](decisions/log.md), [holding back acknowledgements](decisions/holding-back-acknowledgements.md), [elections](decisions/elections.md), [running a call once](decisions/run-once.md), [a world's time](decisions/world-time.md), [read copies](decisions/read-copies.md), [late retries](decisions/late-retries.md), [vetting the calendar](decisions/vetting-the-calendar.md), [founding by an order](decisions/cluster-init.md), [absent voters](decisions/absent-voters.md), [primaries that stutter](decisions/stuttering-primaries.md), [one public name](decisions/one-public-name.md), [short calls and fuller entries](decisions/short-calls.md) |
-| Recovery | [Accepting a loss](decisions/forced-election.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [changing addresses](decisions/changing-addresses.md), [restoring a site](decisions/restoring-a-site.md), [one plan for every restore](decisions/restore-plan.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
+| Recovery | [Accepting a loss](decisions/forced-election.md), [advising that only on evidence](decisions/advice-on-evidence.md), [damaged logs](decisions/damage.md), [comparing hashes](decisions/hash-checks.md), [proven snapshots](decisions/proven-snapshots.md), [proof at a snapshot's own position](decisions/proof-at-its-own-position.md), [poison inputs](decisions/poison.md), [failover](decisions/failover.md), [changing addresses](decisions/changing-addresses.md), [restoring a site](decisions/restoring-a-site.md), [one plan for every restore](decisions/restore-plan.md), [saying what a loss keeps](decisions/accounting-for-a-loss.md) |
 | Serving | [Parsing SQL](decisions/parsing-sql.md), [live queries](decisions/live-queries.md), [subqueries, limits and totals kept live](decisions/derived-queries.md), [boxes](decisions/boxes.md), [view actors](decisions/view-actors.md), [paced lanes](decisions/paced-lanes.md), [dividing live queries](decisions/dividing-views.md), [cheap lists and counts](decisions/cheap-lists-and-counts.md), [vouching for a view](decisions/vouching-for-views.md), [a crate for each actor](decisions/actor-crates.md), [threads](decisions/threads.md), [a core for a busy world](decisions/a-core-for-a-busy-world.md), [gateways](decisions/gateways.md), [the write delay](decisions/write-delay.md), [slow readers](decisions/slow-readers.md), [the client](decisions/client.md), [three clients](decisions/three-clients.md), [who is there](decisions/presence.md), [keeping players spread](decisions/spreading.md), [values in typed queries](decisions/values-in-typed-queries-and-calls.md), [clients without a minor version](decisions/clients-without-a-minor-version.md), [indexes that rules need](decisions/indexes-that-rules-need.md), [memory for visible rows](decisions/reserve-for-visible-rows.md) |
 | The fleet | [Placement and scale](decisions/placement.md), [simulating one](decisions/simulating-a-fleet.md), [shards](decisions/shards.md), [small worlds](decisions/small-worlds.md), [cores for three stages](decisions/cores-for-three-stages.md), [and for every stage](decisions/cores-for-every-stage.md), [a lean heap](decisions/lean-heap.md), [calm moves](decisions/calm-moves.md), [matches](decisions/matches.md), [sleep](decisions/sleep.md), [the launch night](decisions/launch-night.md), [where an action's time goes](decisions/fleet-account.md), [a fleet's memory](decisions/fleet-memory.md) |
 | Too much work | [Fair queueing](decisions/fair-queueing.md), [pacing by the fullest stage](decisions/pacing-by-the-fullest-stage.md), [overload](decisions/overload.md), [deep pipelines](decisions/deep-pipelines.md), [a share for timers](decisions/timers-share.md), [neighbours and idle worlds](decisions/neighbours.md), [players and tenants who spoil it for others](decisions/tenants.md), [ten more attacks](decisions/ten-attacks.md) |
@@ -25,12 +25,12 @@ These describe the present design, unless they are listed as replaced.
 | The outside | [The outbox](decisions/outbox.md), [secrets and webhooks](decisions/secrets-and-webhooks.md), [the change feed](decisions/change-feed.md), [a crossing in two commits](decisions/crossing-in-two-commits.md), [its bounds](decisions/bounding-the-outside.md), [reconnecting in Firefox](decisions/reconnecting-in-firefox.md) |
 | Right answers | [Restores go by a record](decisions/restores-by-record.md), [what a world hears](decisions/what-a-world-hears.md), [the planner](decisions/restore-planner.md), [the command](decisions/restore-command.md), [unsent log](decisions/unsent-log-belongs-to-the-node.md), [time in doubt](decisions/time-in-doubt.md), [keys in doubt](decisions/keys-in-doubt.md), [steady time](decisions/steady-time.md), [retired names](decisions/retired-names.md), [exports](decisions/exports-say-so.md), [events in order](decisions/events-in-order.md), [minor version 3](decisions/protocol-minor-3.md) |
 | A larger fleet | [Splitting the host](decisions/splitting-the-host.md), [pacing the control plane](decisions/pacing-the-control-plane.md), [quick repair](decisions/quick-repair.md), [what a match costs](decisions/what-a-match-costs.md), [operating many worlds](decisions/operating-many-worlds.md), [cells](decisions/cells.md), [slow pings](decisions/slow-pings.md), [a reboot beside a lost zone](decisions/a-reboot-beside-a-lost-zone.md) |
-| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md), [strained nodes](decisions/strained-nodes.md), [slow nodes](decisions/slow-nodes.md) |
-| More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), [workers for the replicator](decisions/replicator-for-each-shard.md), [cheaper work](decisions/cheaper-work.md) |
+| A full network | [Slow or dead](decisions/slow-or-dead.md), [full nodes](decisions/full-nodes.md), [waiting out a reboot](decisions/waiting-out-a-reboot.md), [asking another node](decisions/asking-another-node.md), [moves and entering](decisions/moves-and-entering.md), [replaying the clients](decisions/replaying-the-clients.md), [strained nodes](decisions/strained-nodes.md), [slow nodes](decisions/slow-nodes.md) |
+| More players for each machine | [The express path](decisions/express-path.md), [fewer entries](decisions/fewer-entries.md), [idle cores](decisions/idle-cores.md), [a rate for writes](decisions/write-rate.md), [compression](decisions/compression.md), [shared resumes](decisions/shared-resumes.md), [workers for the replicator](decisions/replicator-for-each-shard.md), [cheaper work](decisions/cheaper-work.md) |
 | Any query, live | [Probes](decisions/probes.md), [queries at a rate](decisions/queries-at-a-rate.md), [templates](decisions/templates.md) |
 | One full world | [What fills it](decisions/what-fills-one-world.md), [healing it](decisions/healing-a-full-world.md) |
 | A fast game, in any engine | [Prediction](decisions/prediction.md), [the world's clock](decisions/world-clock.md), [a client for C](decisions/client-for-c.md), [garbage in C#](decisions/csharp-garbage.md), [stuck ticks](decisions/stuck-ticks.md) |
-| Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
+| Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [Mono's exit](bugs/clients/mono-crashed-at-exit.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
 | Replaced | By |
@@ -57,6 +57,7 @@ Measurements and checks, each of its own day.
 | With the express path | [The promise check](runs/promise-check-with-the-express-path.md), and [what the first changes gain](runs/what-the-main-jobs-first-changes-gain.md) |
 | The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md). [30,000 players on twelve machines](runs/night-of-30000.md), and [20,000 worlds on one](runs/twenty-thousand-worlds.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
+| The end of revision 8 | [The figures](runs/figures-at-revision-8.md), [the promise check](runs/promise-check-at-the-end-of-revision-8.md), [how the promises changed](runs/promises-against-f116f0ee.md), [fresh seeds](runs/seeds-at-revision-8.md) and their bugs ([a lone known node](bugs/clients/only-known-node-dies.md), [a starved sample](bugs/queries/frequent-sample-starves-a-slow-one.md), [a corrupt template](bugs/matches/corrupt-template-is-called-too-large.md), [sleepers' seats](bugs/fleet/sleepers-keep-a-dead-seat.md)), [the last losses of restores](runs/last-losses-of-restores.md), [upgrading from f116f0ee](runs/upgrading-from-f116f0ee.md), [two more games](runs/two-more-games.md), [squeezes and failovers](runs/squeezes-and-failovers-again.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
 | Releases | [Every change up to efa92482](runs/changes-before-revision-6.md), [its known issues](runs/known-issues-at-efa92482.md), [its simulator](runs/simulator-at-efa92482.md), [its fault test](runs/fault-test-at-efa92482.md) |

@@ -53,3 +53,10 @@ Its calm p99 was 0.8 s, which is still worse than the first night's 0.5.
 - A node that gives way still takes newcomers, and passes them on a second later.
 - Pressure is full when the replicator alone is, and fewer writes to watchers do little for that.
 - A node that returns while its primary is starved may say for a moment that "two of the world's copies are empty, old, damaged or lost". n3 said so of 123 worlds, and nothing was lost.
+
+## A seat beside a slow node
+
+These rules broke LIVE-23, which [the last promise check](../runs/promise-check-at-the-end-of-revision-8.md) found. A primary gave up a silent voter's seat only if both survivors were willing to lead. A node that has given way now stays unwilling while it stutters, and for a while after.
+So the seat stayed for as long, and if either survivor rebooted meanwhile, the world waited for the dead machine. On real nodes f116f0ee gave the seat up in 3.2 s, and 94ea0e5d had not after 15 to 30 s, in two runs each.
+
+The rule had asked the wrong question. The world needs both survivors to vote, and only one to lead. It now asks whether they can vote, as the judging of obstacles already did. The scenario is `machine_dies_beside_a_voter_that_stutters`.

@@ -13,7 +13,7 @@ It differed from the fourth in both directions, on other hosts. So the builds be
 
 ## The answer
 
-**It misses both targets.** The last of four runs had 117,000 misses and a gap of 23 s, so the nights of 90,000 and 250,000 were not run. No run lost or doubled anything, and no world that could be read differed from the model.
+**It misses both targets.** The fourth run had 117,000 misses and a gap of 23 s, and [six later ones](#six-more-nights) had 78,000 to 432,000 misses and gaps of 19 to 115 s. So the nights of 90,000 and 250,000 were not run. No run lost or doubled anything, and no world that could be read differed from the model.
 A typical node sends 1,000 to 2,000 packets a second to its peers, and 30,000 to 50,000 to its players. So at this size peers do not matter.
 
 Twelve machines of 8 cores were in three zones, 2 ms apart. The players were on twenty more, of 3 cores, and SeaweedFS held the archive on another. There were 2,459 lasting worlds and about 11 matches a second, with TLS and JWTs signed by HS256.
@@ -74,3 +74,39 @@ That is about 850 players for each core that the nodes used. One call in the sec
 - **A match takes 650 ms to make here,** and about 25 on one quiet machine. It is some twenty hops in a row, each behind a queue.
 - In the third night a returning node, whose primary was the starved one, logged that 123 of its copies had stopped and might need `--accept-loss`. They went on by themselves, so the advice was wrong. [Two causes are mended](../decisions/advice-on-evidence.md).
 - Watchers are slowed to 500 ms in the rollout, on nodes with three idle cores.
+
+## Six more nights
+
+*Old* is 94ea0e5d. *New* adds [held hellos](../decisions/waiting-out-a-reboot.md), [idle cores](../decisions/idle-cores.md), [advice on evidence](../decisions/advice-on-evidence.md) and fixes to restores and clocks. Each had its own generator, and neither had LTO or the profile.
+The fifth night had machines of its own, and the other five ran in this order on one set. In the last, the zone that was lost did not lead the directory: it was chosen to match the seventh and ninth.
+
+| | 5: new | 6: old | 7: new | 8: old | 9: new, without idle cores | 10: old |
+|---|---|---|---|---|---|---|
+| Seed | 7405 | 7406 | 7406 | 7407 | 7407 | 7408 |
+| The zone that was lost; the node that rebooted | c; n3 | c; n3 | a; n4 | c; n4 | a; n4 | a; n4 |
+| Cores stolen when calm: a typical node; the worst | 0.2; 0.9 | 0.4; 1.3 | 0.1; 0.6 | 0.2; 0.6 | 0.1; 0.6 | 0.2; 1.3 |
+| Calm reply: typical; slowest 1%, ms | 103; 1,150 | 60; 255 | 56; 328 | 54; 193 | 53; 254 | 65; 365 |
+| Calm watchers, slowest 1% | 1,312 | 340 | 427 | 272 | 354 | 468 |
+| Cores; GB | 36; 52 | 35; 53 | 36; 53 | 34; 52 | 35; 53 | 34; 56 |
+| The rollout, s | 134 | 91 | 98 | 96 | 98 | 129 |
+| Misses | 78,260 | 119,070 | 95,694 | 79,072 | 373,679 | 431,730 |
+| The worst gap, s | **67** | 26 | **52** | 19 | **62** | **115** |
+| Worlds that waited for the lost zone | **About 19** | 0 | **About 15** | 0 | **Over 100** | 0 |
+| Copies that wrongly advised `--accept-loss` | 0 | 173 | 0 | 169 | 0 | 95 |
+| Crossings missed, of 6,901 | 1,704 | 1,638 | 1,091 | 472 | 779 | 1,464 |
+| Matches that could not be checked | 3 | 3 | 5 | 0 | 6 | 11 |
+| Lost; duplicated | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+**The new build is no better here, and may be worse.** One build's misses differ fivefold from night to night, which is more than the builds differ.
+
+- **The wrong advice has gone.** It came on every old night, and on no new one.
+- **Idle cores gain nothing on these machines.** What they have too little of is the tunnel's one thread and the replicator's, and not gateways.
+- **On all three new nights, and on no old one, some worlds waited until the zone returned.** The lost zone's seat had not been given up in the ten seconds before the reboot, which is [WEAK-12](../bugs/replication/WEAK-12-power-cut-beside-a-seated-absentee.md).
+  Chance would sort six nights so once in twenty, and we suspected the held hellos, though we found no way by which they could delay that. The ninth night rules out idle cores.
+  The promise check then found a cause that both builds have: [no seat was given up while a survivor stuttered](../decisions/slow-nodes.md#a-seat-beside-a-slow-node). On the seventh and ninth nights, the node that rebooted was refusing calls or had a core stolen just before.
+  **That is mended, but no night has run since,** so it is not shown to be the cause here.
+- **The rollout is where trouble begins, in both builds.** Calls waited 5 to 15 s before any fault, and in the tenth night the longest wait began then, beside a node whose disk stalled while two of its cores were stolen.
+  Each rollout was still under way when the zone was lost, 33 s after it began. The first, third and fourth had ended by then. Nodes that lost hardly a packet spaced their writes by 500 ms in it, which shuts their entrances.
+- The 28 matches that could not be checked count as wrong answers. Of those, 25 were served by no node when the generator asked. A match expires 10 s after its last player leaves, so that is the likely cause, but it was not shown.
+
+Our wrong guess was that the reboot's handshakes were the largest wait left. The designs left to try are a rollout whose pace follows the nodes' lag, and a pass that lets a crossing player in.

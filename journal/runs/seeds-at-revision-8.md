@@ -26,6 +26,8 @@ They are from 950,000,000 and 951,000,000, with gaps where a run was stopped. **
 | 951003018 | A client had a held hello at one node and a socket to another that refused. Both then lost power, and it reached no node in 24 s. The suspect is the rule that opens no second socket to a node that refuses | **Not proven** |
 | 951001162 | A world was still fenced for a rewind 20 s after the storm | **Not diagnosed** |
 
+By a later reading of 951003018, the client also has no time limit for an open socket on which its node has said that it refuses. It relies on that node to close it, or on a reset when it next writes. That was not tested as the cause.
+
 ## The model
 
 At 94ea0e5d all 62 searches that should hold did, and all 56 that should break did. It took 34 core-minutes.
