@@ -71,6 +71,7 @@ In that night 77% of crossings missed, and waits reached 491 s. So the counts ar
 |---|---|---|---|---|---|---|---|---|
 | 94ea0e5d, release | 63001 to 63020 | 20 | 18 | 2,373 | 183 | 81 | 57 | 58 |
 | 037c97227, debug | 63101 to 63110 | 10 | 8 | 2,793 | 83 | 30 | 24 | 24 |
+| 723b4bf08, debug | 63301 to 63306 | 6 | 5 | 1,165 | 54 | 18 | 12 | 28 |
 
 | Seed | What it found |
 |---|---|
@@ -78,6 +79,7 @@ In that night 77% of crossings missed, and waits reached 491 s. So the counts ar
 | 63020 | Three faults, one a coin from nothing. All came before its upgrade, so they are f116f0ee's |
 | 63103 | **Wrong advice, twice.** A lost cluster had renamed a peer. The refusal asked for it by another name, and said that no restore would agree. It now also looks among the successors that the check has met. `a_peer_is_asked_for_by_a_name…` failed without that |
 | 63106 | It ended early with no verdict. A deletion timed out, and the script took the world for live |
+| 63303 | A world that was closed at the moment, and opened by the operator later, came back open. A restore takes a life's last settings on purpose, whatever the time. The script allows for a later closing, but not for a later opening, so we take this for its mistake. It was not changed |
 
 `restore_seeds` ran only at 037c97227. Seeds 63200 and 63203 stopped at a load of about 300, each because a new world was not seen to start in time. The logs show elections every second, so we take that for starvation, without proof.
 Seeds 63206 to 63209 then passed, at a load of 160 to 260.
