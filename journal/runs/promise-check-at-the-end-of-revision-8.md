@@ -27,7 +27,7 @@ The cause is that a primary wanted both survivors to be *willing to lead*, and s
 | A | 2.8 s | Not in 15 s, and then 15 s after it ended |
 | Final | 2.6 s | 4.1 s |
 
-Each is one run. With [the fix](../decisions/slow-nodes.md), seed 109001 freed the seats in 2.0 to 3.4 s, three times of three. The worlds served 1.4 to 3.2 s after each reboot, and every player had a commit at most 3.9 s later.
+Each is one run. In an earlier trial on starved cores, A also took 27 s with no pause of ours. With [the fix](../decisions/slow-nodes.md), seed 109001 freed the seats in 2.0 to 3.4 s, three times of three. The worlds served 1.4 to 3.2 s after each reboot, and every player had a commit at most 3.9 s later.
 
 ## The fault test
 
@@ -74,7 +74,7 @@ On the final code, all 9,386 samples were exact for their own player, and 6,109 
 
 In the first run one of those queries compared two types, and so eleven players' subscriptions were rightly refused. That run says nothing of views.
 Two runs on four nodes had no verdict, one of each build: before any fault, a player's first connection gave up, on a lagging copy and on a slow sign-in. Compiling the TypeScript engine is the likely cause.
-Seven more runs were stopped early, most while they built their modules.
+Six more runs were stopped early, most while they built their modules.
 
 **The checks can fail.** `skirmish.py` caught all 14 spoilt copies of its record, and `post.py` all 9. The fault test's record was not spoilt here.
 
