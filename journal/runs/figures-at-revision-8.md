@@ -2,6 +2,13 @@
 
 Every run of the release build (*new*), with f116f0ee's (*old*) beside it. These are the first figures since f116f0ee with LTO and a fresh profile.
 
+**None of the 76 runs that were checked had a wrong answer.** Two more collapsed, both of the old build, and `queries` was cut off.
+
+- **Better:** a launch night at half load misses no call, and takes a fifth less processor time. A fleet's core holds 1,000 players, and once 1,200. `transfer` reaches 737,000 to 782,000 a second. A player receives about a third of the bytes.
+- **Worse:** `failover`'s worst gap, its hand-over and a killed replica's gap. In `fleet`, the worst world's p99 and the repair's length.
+- **Perhaps worse:** 15,000 players held in two quiet runs of four, and the old build's in two of two. `large-world` had a p99 of 12 ms, against 7.8 on another day.
+- **Missed:** 20,000 players, a million transfers, 1,300 players a core, a night's gap of 2 s, and `surge`.
+
 ## The method
 
 The nodes and the players shared a virtual machine that ran nothing else: 32 AMD EPYC cores (Zen 3), 128 GiB, Linux 6.18 and Rust 1.95. Its host had other tenants. Flushes lasted at least 2 ms.
@@ -71,6 +78,8 @@ Each size had 1 GB and ran for 20 s, with eight cores for each node. A dash is a
 | | New, 1 | 1795351199 | 0.02 | 0 | 5.2 | 6.8 | 9 | 45 | 4 | 0.4 | 7.2 | 6.5 | Holds |
 | | New, 1 | 1982291921 | 4.75 | 2,001 | 5.4 | 1,855 | 2,796 | 1,846 | 21 | 73 | 7.1 | 7.2 | (Stolen) |
 | | New, 2 | 3428222213 | 0.15 | 0 | 5.3 | 36 | 97 | 60 | 6 | 1.1 | 7.5 | 6.5 | **Too slow** |
+| | New, 3 | 1484169738 | 0.41 | 0 | 5.7 | 12.9 | 29 | 47 | 6 | 0.7 | 8.0 | 6.5 | **Too slow** |
+| | New, 3 | 4138788316 | 0.04 | 0 | 5.2 | 7.1 | 12 | 46 | 9 | 0.5 | 7.1 | 6.6 | Holds |
 | 17,500 | New, 2 | 3835029446 | 0.67 | 3,933 | 16 | 410 | – | 273 | 2 | 8.3 | 8.6 | 7.6 | (Stolen) |
 | 20,000 | Old, 1 | 3946869811 | 0.18 | | | | | | | | | | **Collapsed:** 70% answered |
 | | Old, 1 | 2767321695 | 0.04 | 132,919 | 22 | – | – | 1,427 | 97 | 23 | 8.0 | 7.7 | **Misses** |
@@ -80,6 +89,7 @@ Each size had 1 GB and ran for 20 s, with eight cores for each node. A dash is a
 | | New, 1 | 3433571777 | 4.40 | 255,552 | 96 | – | – | 1,466 | 9 | 24 | 9.2 | 8.2 | (Stolen) |
 
 A collapsed size has no figures, and its answers were not checked.
+Both slow quiet runs at 15,000 had the committed profile, but so did one that held with 7.1 µs of the thread. They also had more stolen time than the two that held. The old build ran only in the first sitting, so the profile, the code and the machine are not told apart.
 
 ## `failover`
 
@@ -108,6 +118,79 @@ A collapsed size has no figures, and its answers were not checked.
 | A planned hand-over | 36; 36; (36) | 47; 54; (53) |
 | Seeds | 934144547; 1231918890; 1183527409 | 3781779323; 3898719806; 2235019434 |
 
+[A first look at the causes](squeezes-and-failovers-again.md#failovers-against-f116f0ee) mended none.
+
+## `fleet`
+
+Its full size, with `--no-idle-cost --seconds 15`. Two pairs are of the first sitting, and the last of the third. No call was missed when calm, and no world moved twice.
+
+| | Old | New |
+|---|---|---|
+| Stolen, % | 0.04; 0.23; 0.16 | 0.38; 14.3; 0.41 |
+| Cores | 19.2; 19.6; 19.2 | 17.4; (16.8); 17.8 |
+| GB | 15.4; 14.6; 15.1 | 14.4; 14.1; 13.1 |
+| Memory over rows | 3.8; 3.6; 3.7 | 3.5; 3.3; 3.2 |
+| **The worst world's reply p99** | 51; 64; 54 | 81; (322); 107 |
+| Everyone's reply p50 | 14; 16; 15 | 11; (16); 12 |
+| Its p99 | 38; 55; 36 | 44; (160); 64 |
+| Watchers' p99 | 60; 75; 57 | 70; (257); 94 |
+| The generator's lag, p99 | 6; 8; 6 | 4; (13); 6 |
+| Bytes to a player in a second | 6,949; 6,848; 7,010 | 2,742; 2,683; 2,736 |
+| Packets | 41; 40; 41 | 31; 29; 31 |
+| Misses, from a node's loss to the repair's end | 1,148; 5; 0 | 0; (34,837); 0 |
+| The gap | A miss; a miss; 1,956 | 544; (a miss); 622 |
+| Reply p99 meanwhile | 894; 434; 223 | 98; (a miss); 138 |
+| **The repair, s, with 30 of grace** | 43; 36; 36 | 48; (81); 49 |
+| Seeds | 1827729084; 3038221898; 3956653812 | 1111322684; 3991877594; 688185273 |
+
+## `fleet-capacity`
+
+In the third sitting, with no TLS. The three slices on two-core nodes ran side by side for 20 s, and the six-core one alone for 10 s. There was no search, so nothing above 1,200, or above 800 on six cores, was tried.
+The limits are 50 ms for replies and 100 for watchers.
+
+| Cores a node; players a core | | Stolen, % | µs an action | Reply p50 | Reply p99 | Watchers' p99 | GB | Quiet runs that held |
+|---|---|---|---|---|---|---|---|---|
+| 2; 800 | Old | 4.0; 2.4; 0.03 | 498; 529; 500 | (20); (20); 13 | (95); (52); 26 | (211); (134); 55 | 8.4; 8.4; 8.3 | 1 of 1 |
+| | New | 0.2; 0.02; 1.0 | 421; 410; 431 | 15; 12; (16) | 50.02; 25; (33) | 67; 51; (58) | 6.3; 6.3; 6.3 | 1 of 2 |
+| 2; 1,000 | Old | 2.2; 1.2; 0.02 | 444; 451; 429 | (28); (24); 15 | (126); (81); 40 | (492); (211); 87 | 10.4; 10.3; 10.3 | 1 of 1 |
+| | New | 0.24; 0.02; 0.29 | 372; 361; 367 | 21; 17; 20 | 50.14; 33; 40 | 88; 61; 71 | 7.8; 7.7; 7.7 | 2 of 3 |
+| 2; 1,200 | Old | 0.00; 0.00; 0.02 | 395; 367; 363 | 58; 25; 17 | A miss; 212; 62 | 1,791; 670; 139 | 13.5; 12.6; 12.1 | 0 of 3 |
+| | New | 0.23; 0.01; 0.02 | 325; 316; 312 | 26; 21; 22 | 61; 41; 47 | 161; 74; 116 | 9.1; 9.1; 9.1 | 1 of 3 |
+| 6; 800 | Old | 2.0; 0.6; 0.03 | 421; 412; 385 | (21); (17); 15 | (47); (31); 26 | (83); (67); 60 | 25.2; 25.2; 25.0 | 1 of 1 |
+| | New | 0.25; 0.03; 0.05 | 349; 348; 369 | 12; 12; 12 | 21; 18; 19 | 54; 52; 54 | 22.6; 22.2; 21.7 | 3 of 3 |
+
+Only the old build's first run at 1,200 had misses: 9,807. An action takes about a seventh less time on two cores, and a slice a quarter less memory. The old build also held 1,000 in its one quiet run, so the gain in players is 200 a core at most.
+[Three more runs at 1,000](../decisions/idle-cores.md#what-it-gains), of a trial build, held once.
+
+| Seeds | Old | New |
+|---|---|---|
+| 800 | 3787473540; 2316449378; 2172205473 | 2290154047; 3610552477; 691523025 |
+| 1,000 | 1057777017; 3606517339; 2848866047 | 3306973062; 3223463142; 2770480529 |
+| 1,200 | 2241442133; 1776049569; 1276603656 | 1922038267; 2513678019; 1888534680 |
+| Six cores | 1155304608; 3083630570; 476576309 | 1489610587; 1726688214; 1863753162 |
+
+## `launch-night`
+
+`--load 0.5 --seconds 80`, in the third sitting: 5,850 players and 480 matches. Nothing was lost, doubled or left unchecked, nobody was kept out, no match was missed, and no operator acted.
+
+| | Old | New |
+|---|---|---|
+| Stolen, % | 1.65; 1.46; 0.04 | 0.98; 0.08; 0.05 |
+| **Misses** | (16,441); (15,684); 64 | (0); 0; 0 |
+| **The worst gap** | (8,556); (7,749); 5,591 | (4,301); 1,997; 4,035 |
+| Reply p99 during the faults | (A miss); (a miss); 2,701 | (2,224); 643; 1,852 |
+| Cores when calm | 15.2; 13.4; 14.1 | 11.1; 10.2; 11.3 |
+| At a quarter of the load | 10.7; 9.1; 9.9 | 7.1; 6.0; 6.4 |
+| GB | 14.5; 14.4; 14.6 | 12.4; 12.2; 12.2 |
+| Reply p99 when calm | (44); (27); 25 | (21); 18; 19 |
+| The worst world's | (61); (38); 29 | (25); 21; 27 |
+| Watchers' p99 | (60); (41); 38 | (47); 46; 46 |
+| The rollout, s | (19); (14); 10 | (11); 9; 10 |
+| Entering a match, p99 | (543); (250); 409 | (427); 281; 439 |
+| The most moves of a world | 0; 0; 0 | 1; 1; 1 |
+| Crossings missed | (0); (2); 0 | (0); 0; 0 |
+| Seeds | 2662992081; 455338800; 3070583242 | 1200074763; 92741592; 2770091412 |
+
 ## `large-world`
 
 One run at the full 20 GB, in the second sitting, with seed 729765240 and 0.06% stolen. It had no miss. The old figures are of an earlier run on another day, so they were not taken in turn.
@@ -134,3 +217,21 @@ One run of each at its defaults, in the second sitting, on 16 cores and beside `
 
 `surge` had run only at [smaller sizes](../decisions/strained-nodes.md). Its caps fit 1,600 players, so it let in a third too many. Why was not traced.
 
+## Other shapes
+
+One run of each, in the third sitting. `overload` had the machine. `hostile` had 16 cores, while `runaway` and then `small-world` had the others. That is half of what a world of 5,000 usually has, and `runaway`'s p99 was 42 ms before anything looped.
+
+| | Seed | Stolen, % | Result |
+|---|---|---|---|
+| `small-world`, 20 s | 1296558895 | 0.03 | Reply p99 6.9 and watchers' 38. 2.1 cores, and 33.5 packets a second to a player |
+| `overload` | 3490921907 | 1.13 | Offered 2.4 times its peak of 156,000 a second, it answers 1.03 times that, with 1.23 times the memory and a p99 of (880). Normal again in (1 s) |
+| `runaway`, 10 s a stretch | 3056096876 | 0.66 | A loop stops in (5.8). The others' p99 is (44) beside one loop, (137) while every gather loops, and (171) under loops of 10 ms. They miss nothing |
+| `hostile`, 5 s an attack | 2604539234 | 0.32 | No breach and no honest call refused, with 1.11 times the memory. **Honest players' worst p99 is 201,** and the neighbour's 13. Which attack that was went unrecorded |
+
+## What did not run, and why
+
+The machine's time ran out before `far-players`, `crossing`, `idle-fleet`, `heavy-calls`, `rankings`, `timers`, `boxes`, `groups`, `crowd`, `rush` and `thinkers`. Nothing ran in TypeScript, and no peer did.
+We allowed 330 s for the 39 shapes of `queries`, which was too little, so it left no figures. Three builds took 27 minutes.
+
+Later commits changed restores, clocks, the allowance of `EVERY` queries and when a silent voter loses its seat. No figure includes them.
+The profile should be recorded again on a quiet machine. `./x profile` also leaves a stray `.profraw` file in the checkout.
