@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use reprise_builder::bundled_module;
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::poison::{Poisoning, WORLD};
@@ -31,7 +31,7 @@ fn read(stage: &Stage, folder: &TempDir, fault: &str, words: &[&str]) -> Result<
 }
 
 /// Two timers go off in one tick. Returns the position of the first.
-fn ring_twice(stage: &Stage, second: u64) -> u64 {
+fn ring_twice(stage: &Stage, folder: &TempDir, second: u64) -> u64 {
     let alarm = |id| json!({"id": id, "due": 0, "every": null, "fails": false}).to_string();
     let (path, alarms) = (
         format!("worlds/{WORLD}/import/alarm"),
@@ -43,7 +43,16 @@ fn ring_twice(stage: &Stage, second: u64) -> u64 {
         stage.rows("SELECT alarm FROM ring")[1].is_object()
     });
     stage.wait_for_archive();
-    imported["position"].as_u64().unwrap() + 1
+
+    // Another input, such as one that an election brings, may lie between the import and the tick.
+    let has_rung = |position: &u64| {
+        let at = position.to_string();
+        let words = ["sql", "SELECT alarm FROM ring", "--json", "--at", &at];
+        let answer = read(stage, folder, "", &words).unwrap();
+        serde_json::from_str::<Value>(&answer).unwrap()["rows"][0].is_object()
+    };
+    let imported = imported["position"].as_u64().unwrap();
+    (imported + 1..).find(has_rung).unwrap()
 }
 
 fn module(scratch: &TempDir) -> String {
@@ -77,7 +86,7 @@ fn a_page_of_history_that_meets_an_abort_leaves_its_node_running() {
 #[test]
 fn every_command_names_an_input_that_only_its_own_binary_cannot_run_and_gives_what_came_before() {
     let (folder, stage) = archived("");
-    ring_twice(&stage, u64::from_be_bytes(*b"\0{panic}"));
+    ring_twice(&stage, &folder, u64::from_be_bytes(*b"\0{panic}"));
     let rung = ["sql", "SELECT alarm FROM ring", "--json", "--at"];
     let at = |point: &str| read(&stage, &folder, "panic", &[&rung[..], &[point]].concat());
     let refusal = read(&stage, &folder, "panic", &["restore", "--dry-run"]).unwrap_err();
@@ -118,7 +127,7 @@ fn every_command_names_an_input_that_only_its_own_binary_cannot_run_and_gives_wh
 #[test]
 fn the_state_just_before_an_input_that_aborts_this_binary_can_be_had() {
     let (folder, stage) = archived("");
-    ring_twice(&stage, u64::from_be_bytes(*b"\0{abort}"));
+    ring_twice(&stage, &folder, u64::from_be_bytes(*b"\0{abort}"));
     let refusal = read(&stage, &folder, "abort", &["restore", "--dry-run"]).unwrap_err();
     let (_, advice) = refusal.split_once('`').unwrap();
     let advice = Vec::from_iter(advice.split_once('`').unwrap().0.split(' '));
@@ -233,7 +242,7 @@ fn a_worlds_own_module_replays_the_same_to_the_middle_of_a_tick_and_through_a_pa
         let words = ["replay", "--expect-same", "--module", &module, "--to", to];
         read(stage, &folder, "", &words).unwrap()
     };
-    let first = ring_twice(&stage, 2);
+    let first = ring_twice(&stage, &folder, 2);
     replay(&stage, &first.to_string());
 
     let poisoning = Poisoning::of(stage, "panic");
@@ -335,7 +344,7 @@ fn a_page_of_history_that_goes_wrong_in_its_very_last_step_is_refuted() {
 #[test]
 fn a_page_of_history_just_before_an_abort_that_the_copies_got_past_is_given() {
     let (folder, mut stage) = archived("");
-    let first = ring_twice(&stage, u64::from_be_bytes(*b"\0{abort}"));
+    let first = ring_twice(&stage, &folder, u64::from_be_bytes(*b"\0{abort}"));
     wait_for_hashes_through(&stage, &folder, first);
     stage.kill_together(&NODES);
     for node in NODES {
@@ -403,7 +412,7 @@ fn a_page_of_history_that_uses_up_what_a_node_may_read_is_given_and_checked() {
 #[test]
 fn a_page_of_history_that_ends_just_before_a_wrong_step_is_given() {
     let (folder, mut stage) = archived("");
-    let first = ring_twice(&stage, u64::from_be_bytes(*b"{split:}"));
+    let first = ring_twice(&stage, &folder, u64::from_be_bytes(*b"{split:}"));
     wait_for_hashes_through(&stage, &folder, first);
     stage.kill_together(&[0]);
     stage.set_variable(0, "REPRISE_SABOTAGE", "split:");
