@@ -140,14 +140,19 @@ impl<'a> Nemesis<'a> {
         self.hold(if is_long { 5000..8000 } else { 0..1500 });
     }
 
+    /// The worlds are asked side by side, so that the time spent on asking one is not counted against the next.
     fn await_commits(&mut self, faulty: usize) -> bool {
         let count = self.nodes.count();
         let sound: Vec<_> = (1..count).map(|step| (faulty + step) % count).collect();
-        self.await_each("a commit during", PROGRESS, |world| {
-            sound
-                .iter()
-                .find_map(|node| world.forget(*node, 0))
-                .map(drop)
+        let commits = |world: &Http| {
+            let attempt = || sound.iter().find_map(|node| world.forget(*node, 0));
+            wait_for("a commit", PROGRESS, attempt).is_ok()
+        };
+        self.await_worlds("a commit during", PROGRESS, |worlds| {
+            thread::scope(|scope| {
+                let asking = Vec::from_iter(worlds.iter().map(|it| scope.spawn(|| commits(it))));
+                (asking.into_iter()).all(|it| it.join().expect("no attempt panics"))
+            })
         })
     }
 
@@ -157,12 +162,23 @@ impl<'a> Nemesis<'a> {
         limit: Duration,
         attempt: impl Fn(&Http) -> Option<()>,
     ) -> bool {
-        let (since, started) = (now(), Instant::now());
+        let started = Instant::now();
         let left = || limit.saturating_sub(started.elapsed());
+        self.await_worlds(what, limit, |worlds| {
+            (worlds.iter()).all(|world| wait_for(what, left(), || attempt(world)).is_ok())
+        })
+    }
+
+    /// Records whether `wait` succeeded within the limit.
+    fn await_worlds(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        wait: impl FnOnce(&[Http]) -> bool,
+    ) -> bool {
+        let (since, started) = (now(), Instant::now());
         // An attempt that began in time may have ended too late.
-        let came = (self.worlds.iter())
-            .all(|world| wait_for(what, left(), || attempt(world)).is_ok())
-            && started.elapsed() <= limit;
+        let came = wait(&self.worlds) && started.elapsed() <= limit;
         let what = format!("{what}: {}", self.episode);
         self.nodes.recorder.awaited(what, since, came);
         came
