@@ -129,3 +129,12 @@ So the 998 tests on real nodes were run again and again, 12 to 24 at a time, on 
 None failed under a fresh seed, in nine runs of each property test and four of each story. The simulator's seeds were already fixed, but any change to the core reshuffles them, so the gate must be run on the very commit that is handed in.
 
 **Other runtimes.** DuckDB's Python exited cleanly in 600 of 600 runs. Node, Java, .NET and Chromium had no loop of their own, and none failed at exit in the runs above.
+
+### Two more, while the host stole a quarter of the time
+
+| Test | Cause | Now |
+|---|---|---|
+| Two of `poisoned_past` | They took a timer's position to be its import's plus one, and another input lay between | They find it in the archive |
+| `a_fleet_fails_while_its_copies_move` | The probe asked ten worlds for a commit in turn, within 10 s for all. The record shows that each committed in time, but answers took 0.5 to 0.9 s | It asks them side by side, with the same limit |
+
+A second reader found both as strict as before. The probe that waits for a fleet's copies still asks in turn, and took 22 of its 30 s in that run. It was left, since a quicker one would change which faults a run reaches.

@@ -59,4 +59,7 @@ Its calm p99 was 0.8 s, which is still worse than the first night's 0.5.
 These rules broke LIVE-23, which [the last promise check](../runs/promise-check-at-the-end-of-revision-8.md) found. A primary gave up a silent voter's seat only if both survivors were willing to lead. A node that has given way now stays unwilling while it stutters, and for a while after.
 So the seat stayed for as long, and if either survivor rebooted meanwhile, the world waited for the dead machine. On real nodes f116f0ee gave the seat up in 3.2 s, and 94ea0e5d had not after 15 to 30 s, in two runs each.
 
-The rule had asked the wrong question. The world needs both survivors to vote, and only one to lead. It now asks whether they can vote, as the judging of obstacles already did. The scenario is `machine_dies_beside_a_voter_that_stutters`.
+The rule had asked the wrong question. The world needs both survivors to vote, and only one to lead. It now asks whether they can vote, as the judging of obstacles already did. The scenario is `machine_dies_beside_a_voter_that_stutters`, which failed 3 seeds of 3 before and passes 20 of 20.
+
+A second reader found no loss, and two waits. Once the seat has gone the world needs both survivors, so it waits if the slow one then dies, as [it would for a healthy one](absent-voters.md).
+And a ping cannot tell a peer that stutters from one that is both leaving and unsteady. So a seat may be given up just before a survivor exits, and the world then waits for that survivor. To tell them apart would change the ping's format.
