@@ -138,3 +138,6 @@ None failed under a fresh seed, in nine runs of each property test and four of e
 | `a_fleet_fails_while_its_copies_move` | The probe asked ten worlds for a commit in turn, within 10 s for all. The record shows that each committed in time, but answers took 0.5 to 0.9 s | It asks them side by side, with the same limit |
 
 A second reader found both as strict as before. The probe that waits for a fleet's copies still asks in turn, and took 22 of its 30 s in that run. It was left, since a quicker one would change which faults a run reaches.
+
+**One failure of that run is not mended.** `no_entry_is_run_from_an_archive_that_is_replaced_during_the_loan` waited in vain for a copy to read the segment that it had gated, though the copy's log shows it making its snapshot again from the archive.
+Our guess is that an election left two segments over the same entries, so that the gated one was not needed. The archive was not kept, and eight more runs passed.
