@@ -214,6 +214,8 @@ features! {
     guards_new_roles: 8,
     /// A world records the names and types that its columns have had, and none changes its meaning without consent.
     retires_names: 8,
+    /// A column's new role is checked against every row, whether or not a function made it, and against failed timers.
+    new_roles_see_every_row: 9,
 
     // Messages and deletions.
 

@@ -26,7 +26,7 @@ impl Revision {
     /// Where every world's log begins.
     pub const FIRST: Self = Self(1);
     /// The last that this binary knows.
-    pub const NEWEST: Self = Self(8);
+    pub const NEWEST: Self = Self(9);
 
     /// The newest that all of these nodes can run.
     pub fn common_to(pledges: &[Pledge]) -> Self {
