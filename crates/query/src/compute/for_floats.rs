@@ -16,14 +16,15 @@ pub(super) fn type_for_float(formula: &[Piece]) -> SqlType {
 }
 
 impl Binder<'_> {
-    /// A subquery is a report, which may take a parameter as whole. Its driver must send any fraction, to be refused.
-    pub(super) fn expect_fractions_in_subqueries(&self, formula: &[Piece], is_inside: bool) {
+    /// A parameter is taken as whole in arithmetic for an integer, and may be in a subquery, which is a report. Its
+    /// driver must send any fraction, to be refused. Without `is_whole`, only those of subqueries are meant.
+    pub(super) fn expect_fractions(&self, formula: &[Piece], is_whole: bool) {
         for piece in formula {
             match piece {
-                Piece::Literal(it) if is_inside => self.scope.expect(it, SqlType::Float8),
+                Piece::Literal(it) if is_whole => self.scope.expect(it, SqlType::Float8),
                 Piece::Subquery(select) => {
                     if let [Item::One { term, .. }] = &select.items[..] {
-                        self.expect_fractions_in_subqueries(&term.formula(), true);
+                        self.expect_fractions(&term.formula(), true);
                     }
                 }
                 _ => {}

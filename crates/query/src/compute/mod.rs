@@ -30,6 +30,8 @@ pub(crate) enum Step {
 pub(crate) struct Term {
     pub(crate) steps: Vec<Step>,
     pub(crate) field: Field,
+    /// Whether the query's text has that name. Any other is made up for the result, and stands for nothing.
+    is_named: bool,
 }
 
 /// A constant has no type until it meets something that has one.
@@ -78,6 +80,10 @@ impl Bound {
         matches!(self, Self::Unsure(..)) || !self.is_fractional()
     }
 
+    fn is_date(&self) -> bool {
+        matches!(self, Self::Literal(it) if it.sql_type() == Some(SqlType::Date))
+    }
+
     fn is_untyped(&self) -> bool {
         matches!(self, Self::Literal(it @ Literal::Given(_)) if it.sql_type().is_none())
     }
@@ -98,7 +104,16 @@ impl Term {
         Self {
             steps: vec![Step::Apply(operation)],
             field: Field::new("value", ty),
+            is_named: false,
         }
+    }
+
+    /// Under this name, if one is given.
+    pub(crate) fn called(mut self, name: Option<&str>) -> Self {
+        if let Some(name) = name {
+            (self.field.name, self.is_named) = (name.to_owned(), true);
+        }
+        self
     }
 
     fn integer(integer: i128) -> Self {
@@ -116,7 +131,7 @@ impl Term {
         self.steps
             .extend(second.into_iter().flat_map(|it| it.steps));
         self.steps.push(Step::Apply(operation));
-        self.field = Field::new("value", ty);
+        (self.field, self.is_named) = (Field::new("value", ty), false);
         self
     }
 }
@@ -142,7 +157,9 @@ impl<'a> Binder<'a> {
         self.for_float = is_float(column).then(|| for_floats::type_for_float(formula));
         let bound = self.bound(formula);
         if self.for_float.take().is_some() {
-            self.expect_fractions_in_subqueries(formula, false);
+            self.expect_fractions(formula, false);
+        } else if is_integer(column) && formula.iter().any(|it| matches!(it, Piece::Operator(_))) {
+            self.expect_fractions(formula, true);
         }
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {
@@ -187,10 +204,21 @@ impl<'a> Binder<'a> {
                     if divides && may_be_whole && is_float(&term.field.ty) {
                         return Err(unclear_division());
                     }
-                    term
+                    match &ratio {
+                        // A tenth is rounded up, so in floats it leaves nearly a tenth of any whole number.
+                        Some(exact) if *operator == Arithmetic::Remainder && !may_be_whole => {
+                            exact.clone().into_float()
+                        }
+                        _ => term,
+                    }
                 }
                 Piece::Coalesce => {
                     let (right, left) = (pop(), pop());
+                    // A constant is never null, and only a constant is known to be a date.
+                    if left.is_date() && right.is_date() {
+                        stack.push(left);
+                        continue;
+                    }
                     ratio = (self.ratios(&left, &right))
                         .and_then(|it| it.0.combine(Operation::Coalesce, it.1));
                     narrow = self.narrow_alternatives(&left, &right);
@@ -219,10 +247,11 @@ impl<'a> Binder<'a> {
         needs_them.then(|| left.ratio().zip(right.ratio()))?
     }
 
-    /// `a.b` is a table's column if there is one, and otherwise a column's field.
+    /// `a.b` is a table's column if there is one, and otherwise a column's field. If `a` is a table of an outer query,
+    /// then SQL means that table, which a subquery cannot see.
     fn column(&self, name: &ColumnName) -> Result<Term, Error> {
         match (self.scope.column(name), name.table.clone()) {
-            (Err(error), Some(column)) => {
+            (Err(error), Some(column)) if !self.scope.is_enclosed_by(&column) => {
                 let outer = self.column(&ColumnName {
                     table: None,
                     column,
@@ -238,7 +267,11 @@ impl<'a> Binder<'a> {
         if self.is_outer[column.side] {
             field.ty = optional(&field.ty);
         }
-        Term { steps, field }
+        Term {
+            steps,
+            field,
+            is_named: true,
+        }
     }
 
     /// Returns its place, and the column that it selects.
@@ -287,7 +320,10 @@ pub(crate) fn item_named(term: &sql::Term, items: &[Term]) -> Option<Term> {
                 table: None,
                 column,
             }),
-        ] => items.iter().find(|it| it.field.name == *column).cloned(),
+        ] => (items
+            .iter()
+            .find(|it| it.is_named && it.field.name == *column))
+        .cloned(),
         [Piece::Literal(Literal::Number(digits))] => items
             .get(digits.parse::<usize>().ok()?.checked_sub(1)?)
             .cloned(),
@@ -305,9 +341,8 @@ fn field_of(term: Term, name: &str) -> Result<Term, Error> {
         } else {
             field.ty.clone()
         };
-        let mut term = term.then(None, Operation::Field(place), ty);
-        name.clone_into(&mut term.field.name);
-        return Ok(term);
+        let term = term.then(None, Operation::Field(place), ty);
+        return Ok(term.called(Some(name)));
     }
     Err(bad_query(format!(
         "`{outer}` is of type {ty}, which has no field `{name:.64}`"
@@ -317,11 +352,9 @@ fn field_of(term: Term, name: &str) -> Result<Term, Error> {
 /// PostgreSQL counts days where a number is added to a date, or one date is taken from another. Here those would be
 /// microseconds.
 fn check_dates(left: &Bound, operator: Arithmetic, right: &Bound) -> Result<(), Error> {
-    let is_date =
-        |it: &Bound| matches!(it, Bound::Literal(it) if it.sql_type() == Some(SqlType::Date));
     let is_time = |it: &Bound| matches!(it, Bound::Term(it) if matches!(without_option(&it.field.ty), Type::Timestamp | Type::Duration));
-    let counts_days = (is_date(left) && !is_time(right))
-        || (is_date(right) && !is_time(left) && operator != Arithmetic::Subtract);
+    let counts_days = (left.is_date() && !is_time(right))
+        || (right.is_date() && !is_time(left) && operator != Arithmetic::Subtract);
     match counts_days {
         true => Err(bad_query(
             "arithmetic counts microseconds, and not days; write that date as a TIMESTAMP",
@@ -365,6 +398,7 @@ fn total(aggregate: Aggregate, argument: Term) -> Result<Term, Error> {
     Ok(Term {
         field: Field::new(&aggregate.function.name(), ty.clone()),
         steps: vec![Step::Total(aggregate, Box::new(argument), ty)],
+        is_named: true,
     })
 }
 

@@ -6,7 +6,7 @@
 use reprise_types::Type;
 use reprise_types::write::{Arithmetic, Operation};
 
-use super::{Step, Term};
+use super::{Step, Term, optional};
 use crate::plan::{integer_range, without_option};
 use crate::sql::{Comparison, Floor, Literal, SqlType, whole_multiple};
 
@@ -62,6 +62,12 @@ impl Ratio {
 
     pub(super) fn into_integer(self) -> Option<Term> {
         (self.denominator == 1).then_some(self.numerator)
+    }
+
+    pub(super) fn into_float(self) -> Term {
+        let denominator = Term::integer(self.denominator).into_float();
+        let divide = Operation::Arithmetic(Arithmetic::Divide);
+        (self.numerator.into_float()).then(Some(denominator), divide, optional(&Type::F64))
     }
 
     pub(super) fn arithmetic(self, operator: Arithmetic, other: Self) -> Option<Self> {

@@ -45,6 +45,8 @@ pub(crate) struct Scope<'a> {
     /// While a rule is bound, the only table that can be seen.
     ruled: Option<usize>,
     is_subquery: bool,
+    /// What the queries around this one call their tables.
+    enclosing: Vec<&'a str>,
     /// Set if a test fails unless its row alone decides it.
     is_predicate: bool,
     /// The type that each parameter has met, by its place.
@@ -77,6 +79,7 @@ impl<'a> Scope<'a> {
             reader: viewer,
             ruled: None,
             is_subquery: false,
+            enclosing: Vec::new(),
             is_predicate: false,
             parameters: Rc::default(),
             footprint: Rc::default(),
@@ -145,7 +148,7 @@ impl<'a> Scope<'a> {
                 filters.push(self.bind_rule(rule)?.into_rule());
             }
         }
-        for condition in &select.conditions {
+        for condition in select.conjuncts() {
             filters.push(self.bind(condition)?);
         }
         Ok((self, Filter::all(filters)))
@@ -156,6 +159,9 @@ impl<'a> Scope<'a> {
         Self {
             reader: self.reader,
             is_subquery: true,
+            enclosing: (self.enclosing.iter().copied())
+                .chain(self.sources.iter().map(|it| it.name))
+                .collect(),
             parameters: self.parameters.clone(),
             terms: self.terms.clone(),
             footprint: self.footprint.clone(),
@@ -250,6 +256,11 @@ impl<'a> Scope<'a> {
 
     pub(crate) fn field(&self, column: Column) -> &'a Field {
         &self.sources[column.side].table.columns[usize::from(column.place)]
+    }
+
+    /// Whether a query around this one has a table of this name.
+    pub(crate) fn is_enclosed_by(&self, table: &str) -> bool {
+        self.enclosing.contains(&table)
     }
 
     /// The tables that a name with this qualifier may be in.

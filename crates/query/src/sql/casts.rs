@@ -10,11 +10,13 @@ use crate::bad_query;
 
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
-/// Whether some SQL has a cast whose value in PostgreSQL depends on the session's time zone. Here that is always UTC.
+/// Whether some SQL has a cast or a `DATE_TRUNC` whose value in PostgreSQL depends on the session's time zone. Here that is always UTC.
 pub fn needs_time_zone(sql: &str, arguments: &[Argument]) -> bool {
     let scanned = Cursor::parse_all(sql, Arguments::Given(arguments), |cursor| {
         while cursor.peek() != &Token::EOF {
-            if cursor.take_literal()?.is_none() {
+            if cursor.is_at_truncation() {
+                cursor.formula()?;
+            } else if cursor.take_literal()?.is_none() {
                 cursor.parser.advance_token();
             }
         }

@@ -39,7 +39,7 @@ impl Select {
         };
         !self.computes()
             && self.terms().all(is_ordinary)
-            && self.conditions.iter().all(|it| it.is_ordinary(&is_column))
+            && self.condition.iter().all(|it| it.is_ordinary(&is_column))
     }
 
     pub(crate) fn terms(&self) -> impl Iterator<Item = &Term> {

@@ -29,8 +29,11 @@ pub(super) struct Cursor<'a> {
     /// How many brackets, `NOT`s and subqueries it is inside.
     pub(super) depth: usize,
     pub(super) is_rule: bool,
-    /// Whether PostgreSQL would have needed the session's time zone for a cast so far.
+    /// Whether PostgreSQL would have needed the session's time zone so far.
     pub(super) needs_zone: bool,
+    /// How many constants of the types `date` and `timestamptz` it has read.
+    pub(super) dates: usize,
+    pub(super) instants: usize,
     arguments: Arguments<'a>,
     /// How long the query would be so far with its arguments written out.
     length: usize,
@@ -58,6 +61,8 @@ impl<'a> Cursor<'a> {
             depth: 0,
             is_rule: false,
             needs_zone: false,
+            dates: 0,
+            instants: 0,
             arguments,
             length: sql.len(),
         };

@@ -8,7 +8,7 @@ use super::{ColumnName, Comparison, Condition, Item, Literal, Operand, Select, T
 use crate::bad_query;
 
 /// The condition that a subquery finds some row. It may equate one of its columns with one of the outer query's,
-/// whose tables have these names. Any other `a.b` is a field of one of its own columns.
+/// whose tables have these names.
 pub(super) fn exists(select: &Select, outer_tables: &[String]) -> Result<Condition, Error> {
     if select.is_grouped() || select.offset.is_some() || select.limit == Some(0) {
         return Err(bad_query(
@@ -21,7 +21,7 @@ pub(super) fn exists(select: &Select, outer_tables: &[String]) -> Result<Conditi
         })
     };
     let (mut links, mut conditions) = (Vec::new(), Vec::new());
-    for conjunct in select.conditions.iter().flat_map(Condition::conjuncts) {
+    for conjunct in select.conjuncts() {
         match conjunct {
             Condition::Compare(
                 Operand::Column(left),
@@ -41,7 +41,7 @@ pub(super) fn exists(select: &Select, outer_tables: &[String]) -> Result<Conditi
         Arc::new(Select {
             items: vec![Item::One { term, alias: None }],
             tables: select.tables.clone(),
-            conditions,
+            condition: Condition::all(conditions),
             ..Select::default()
         })
     };

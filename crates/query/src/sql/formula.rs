@@ -260,6 +260,11 @@ impl Cursor<'_> {
         Ok(formula)
     }
 
+    pub(super) fn is_at_truncation(&self) -> bool {
+        matches!(self.peek(), Token::Word(word) if word.value.eq_ignore_ascii_case("date_trunc"))
+            && self.peek_second() == &Token::LParen
+    }
+
     /// It becomes `time - (time % unit + shift) % unit`, which rounds down before 1970 too. That year began on a
     /// Thursday, and a week begins on a Monday.
     fn truncation(&mut self) -> Result<Formula, Error> {
@@ -279,12 +284,15 @@ impl Cursor<'_> {
             bad_query("DATE_TRUNC takes 'second', 'minute', 'hour', 'day' or 'week'")
         })?;
         self.require(&Token::Comma)?;
+        let before = (self.dates, self.instants);
         let mut formula = self.formula()?;
         if formula.len() > MAX_REPORT_TERMS {
             return Err(bad_query(format!(
                 "a time has at most {MAX_REPORT_TERMS} terms"
             )));
         }
+        // PostgreSQL takes a date for its midnight in the session's zone, and some zones begin their hours at half past.
+        self.needs_zone |= self.dates > before.0 || unit >= 3600 && self.instants > before.1;
         if let [Piece::Literal(date)] = &mut formula[..]
             && date.sql_type() == Some(SqlType::Date)
         {

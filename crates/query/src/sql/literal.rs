@@ -135,6 +135,8 @@ impl Cursor<'_> {
         while !self.is_rule && self.take(&Token::DoubleColon) {
             literal = self.cast(literal)?;
         }
+        self.dates += usize::from(literal.sql_type() == Some(SqlType::Date));
+        self.instants += usize::from(literal.sql_type() == Some(SqlType::Timestamptz));
         Ok(Some(literal))
     }
 

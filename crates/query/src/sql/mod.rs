@@ -57,7 +57,7 @@ pub(crate) struct Select {
     pub(crate) items: Vec<Item>,
     pub(crate) tables: Vec<FromTable>,
     /// The `WHERE`, and the `ON` of every inner join, which means the same.
-    pub(crate) conditions: Vec<Condition>,
+    pub(crate) condition: Option<Condition>,
     pub(crate) groups: Vec<Term>,
     pub(crate) having: Option<Condition>,
     pub(crate) order: Vec<OrderBy>,
@@ -151,7 +151,25 @@ pub(crate) enum Comparison {
     AtLeast,
 }
 
+impl Select {
+    /// The conditions that must all hold for a row to be found.
+    pub(crate) fn conjuncts(&self) -> Vec<&Condition> {
+        self.condition
+            .iter()
+            .flat_map(Condition::conjuncts)
+            .collect()
+    }
+}
+
 impl Condition {
+    /// Holds where all of these do. With none, there is nothing to test.
+    pub(crate) fn all(parts: Vec<Self>) -> Option<Self> {
+        match <[Self; 1]>::try_from(parts) {
+            Ok([only]) => Some(only),
+            Err(parts) => (!parts.is_empty()).then_some(Self::And(parts)),
+        }
+    }
+
     /// The conditions that must all hold for it to.
     pub(crate) fn conjuncts(&self) -> Vec<&Self> {
         match self {

@@ -8,7 +8,7 @@ use reprise_types::limits::MAX_COLUMNS;
 use sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
 use sqlparser::tokenizer::Token;
 
-use super::{Cursor, FromTable, Item, OrderBy, Select, SqlType, Term, whole_multiple};
+use super::{Condition, Cursor, FromTable, Item, OrderBy, Select, SqlType, Term, whole_multiple};
 use crate::bad_query;
 use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES, SAMPLE_GAPS};
 
@@ -113,19 +113,21 @@ impl Cursor<'_> {
     fn sources(&mut self, select: &mut Select) -> Result<(), Error> {
         self.require_keyword(Keyword::FROM)?;
         select.tables.push(self.table()?);
+        let mut conditions = Vec::new();
         while let Some(is_outer) = self.take_join() {
             let mut table = self.table()?;
             self.require_keyword(Keyword::ON)?;
             match is_outer {
                 true => table.outer = Some(self.condition()?),
-                false => select.conditions.push(self.condition()?),
+                false => conditions.push(self.condition()?),
             }
             select.tables.push(table);
         }
 
         if self.take_keyword(Keyword::WHERE) {
-            select.conditions.push(self.condition()?);
+            conditions.push(self.condition()?);
         }
+        select.condition = Condition::all(conditions);
         if select.tables.len() > MAX_JOINED_TABLES {
             return Err(bad_query(format!(
                 "a query joins at most {MAX_JOINED_TABLES} tables"

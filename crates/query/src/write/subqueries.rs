@@ -55,8 +55,7 @@ impl Binder<'_> {
         ) else {
             return Err(too_elaborate());
         };
-        let mut item = self.terms.term(&term.formula())?;
-        item.field.name = alias.clone().unwrap_or(item.field.name);
+        let item = self.terms.term(&term.formula())?.called(alias.as_deref());
         let value = self.compile(item.clone())?;
         let key = |order: &OrderBy| {
             let term = item_named(&order.term, std::slice::from_ref(&item))
@@ -67,7 +66,7 @@ impl Binder<'_> {
             order: select.order.iter().map(key).collect::<Result<_, Error>>()?,
             table: self.table.name.clone(),
             signature: Signature::of_table(self.table),
-            search: self.search(select.conditions.first())?,
+            search: self.search(select.condition.as_ref())?,
             value,
             limit: select.limit.map_or(u64::MAX, |it| it as u64),
         })

@@ -26,7 +26,7 @@ const COLUMNS: [(&str, &str); 9] = [
 ];
 
 /// It has a row for each hour of a day.
-fn game() -> Game {
+pub(crate) fn game() -> Game {
     let columns = COLUMNS.map(|(name, ty)| (name, parse_type(ty).unwrap()));
     let mut game = Game::with_schema(Schema {
         tables: vec![table("t", Visibility::Public, &columns, &[&[0]])],
@@ -44,7 +44,7 @@ fn game() -> Game {
 }
 
 /// The first value of the result.
-fn ask(game: &Game, sql: &str) -> Result<Json, String> {
+pub(crate) fn ask(game: &Game, sql: &str) -> Result<Json, String> {
     let query = (game.catalog.query(sql, Identity::OWNER)).map_err(|it| it.message)?;
     let rows = (query.run(game.store.tables(), Budget::UNLIMITED)).map_err(|it| it.message)?;
     let first = row::column(query.columns(), &rows[0], 0);
@@ -56,7 +56,7 @@ fn effect(game: &Game, sql: &str) -> Result<Effect, String> {
     Ok(write.map_err(|it| it.message)?.statements.remove(0).effect)
 }
 
-fn deleted(game: &Game, condition: &str) -> Result<usize, String> {
+pub(crate) fn deleted(game: &Game, condition: &str) -> Result<usize, String> {
     let Effect::Delete(search) = effect(game, &format!("DELETE FROM t WHERE {condition}"))? else {
         unreachable!()
     };
@@ -67,7 +67,7 @@ fn deleted(game: &Game, condition: &str) -> Result<usize, String> {
 }
 
 /// What the last row gets, which has 230 gold.
-fn stored(game: &Game, assignment: &str) -> Result<Json, String> {
+pub(crate) fn stored(game: &Game, assignment: &str) -> Result<Json, String> {
     stored_by(game, effect(game, &format!("UPDATE t SET {assignment}"))?)
 }
 
@@ -84,7 +84,7 @@ fn stored_by(game: &Game, update: Effect) -> Result<Json, String> {
 }
 
 /// Plans a change with arguments that have no types.
-fn effect_with(game: &Game, change: &str, texts: &[&str]) -> Result<Effect, String> {
+pub(crate) fn effect_with(game: &Game, change: &str, texts: &[&str]) -> Result<Effect, String> {
     let sql = format!("UPDATE t SET {change}");
     let argument = |text: &&str| Argument {
         text: (*text).into(),
@@ -97,7 +97,7 @@ fn effect_with(game: &Game, change: &str, texts: &[&str]) -> Result<Effect, Stri
 }
 
 /// The types that a driver is told.
-fn parameters(game: &Game, change: &str) -> Vec<SqlType> {
+pub(crate) fn parameters(game: &Game, change: &str) -> Vec<SqlType> {
     let sql = format!("UPDATE t SET {change}");
     let outline = game.catalog.outline(&sql, &[], Identity::OWNER);
     outline.unwrap().parameters

@@ -12,6 +12,7 @@ mod fog;
 mod game;
 mod guessing;
 mod many_to_one;
+mod meanings;
 mod merged;
 mod needed_indexes;
 mod probes;

@@ -31,6 +31,7 @@ mod roles;
 mod scouting;
 mod sessions;
 mod sieving;
+mod sql_writes;
 mod stage;
 mod throttling;
 mod timers;

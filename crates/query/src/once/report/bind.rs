@@ -79,7 +79,7 @@ impl<'a> Binder<'a> {
             .take_while(|it| it.outer.is_none())
             .count();
         let is_inner = |name: &ColumnName| scope.column(name).is_ok_and(|it| it.side < inner);
-        let conjuncts = select.conditions.iter().flat_map(Condition::conjuncts);
+        let conjuncts = select.conjuncts().into_iter();
         let (ordinary, rest): (Vec<_>, Vec<_>) =
             conjuncts.partition(|it| it.is_ordinary(&is_inner));
         let mut source = Select {
@@ -93,11 +93,11 @@ impl<'a> Binder<'a> {
         let boxes = rest.iter().map(|it| radius::implied_by(it));
         for sides in boxes.filter(|it| !it.is_empty()).take(MAX_BOXED_RADII) {
             // A formula may mix types that a plain comparison may not.
-            source.conditions = sides;
-            if (source.conditions.iter()).all(|it| it.is_ordinary(&is_inner))
+            source.condition = Condition::all(sides);
+            if (source.condition.iter()).all(|it| it.is_ordinary(&is_inner))
                 && scope.nested().bind_select(&source).is_ok()
             {
-                conditions.append(&mut source.conditions);
+                conditions.extend(source.condition.take());
             }
         }
 
@@ -107,7 +107,7 @@ impl<'a> Binder<'a> {
         }
         self.report.filter = (!rest.is_empty()).then(|| self.test(&rest)).transpose()?;
         Ok(Select {
-            conditions,
+            condition: Condition::all(conditions),
             ..source
         })
     }
@@ -215,9 +215,8 @@ impl<'a> Binder<'a> {
     fn item(&mut self, item: &Item) -> Result<Vec<Term>, Error> {
         match item {
             Item::One { term, alias } => {
-                let mut term = self.terms.term(&term.formula())?;
-                term.field.name = alias.clone().unwrap_or(term.field.name);
-                Ok(vec![term])
+                let term = self.terms.term(&term.formula())?;
+                Ok(vec![term.called(alias.as_deref())])
             }
             Item::Everything { table } => {
                 let scope = &self.terms.scope;

@@ -258,8 +258,8 @@ impl Settings {
         let is_utc = UTC.iter().any(|it| zone.eq_ignore_ascii_case(it));
         if !is_utc && needs_time_zone(sql, arguments) {
             return Err(ErrorCode::BadQuery.because(format!(
-                "a cast cannot follow the time zone `{zone}`; write the time as a timestamptz with its offset, or SET TIME \
-                 ZONE 'UTC'"
+                "a cast or DATE_TRUNC cannot follow the time zone `{zone}`; write the time out as a timestamptz with its \
+                 offset, or SET TIME ZONE 'UTC'"
             )));
         }
         Ok(())
