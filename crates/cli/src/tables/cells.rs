@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::decimals::{Decimal, with_point};
 use super::long_numbers::Rounded;
-use super::marks::{Apostrophes, is_spoiled, text_of, unmarked};
+use super::marks::{Apostrophes, is_formula_error, is_spoiled, text_of, unmarked};
 
 /// What becomes of spaces around a text.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -61,7 +61,7 @@ impl CellReader {
             Type::String if cell != word && self.spaces.is_none() && unmarked(cell) == cell => {
                 return Err(format!("\"{cell:.40}\" has spaces around it; add `--spaces trim` or `--spaces keep`"));
             }
-            Type::String if is_spoiled(cell) => {
+            Type::String if is_spoiled(cell) || is_formula_error(cell) => {
                 return Err(format!(
                     "{cell:.40} is what a spreadsheet leaves of a long number or a formula; if it is the text itself, put an apostrophe before it and add `--apostrophes remove`"
                 ));

@@ -12,7 +12,7 @@ use super::cells::{CellReader, Spaces, without_option};
 use super::decimals::Evidence;
 use super::fragile_text::{check_marks, check_text};
 use super::long_numbers::settle_rounded;
-use super::marks::{ALL_MARKED, Apostrophes, CURLED, MARKED_FIELD, NULL_ROW};
+use super::marks::{ALL_MARKED, Apostrophes, CURLED, MARKED_FIELD, NULL_ROW, SOME_MARKED};
 use super::reader::Rows;
 use super::records::Records;
 use super::totals::Totals;
@@ -118,9 +118,20 @@ impl<R: BufRead> Body<R> {
         (self.header.iter().flatten()).all(|it| may_be_null(it) && it.name != STAMP_FIELD)
     }
 
-    fn take_marked_cell(&self, cells: &mut [String]) -> Option<String> {
-        let place = self.names.iter().position(|it| says_marked(it))?;
-        cells.get_mut(place).map(std::mem::take)
+    /// What no export would have written there has spilled from the cell before it.
+    fn take_marked_cell(&self, cells: &mut [String], line: u64) -> Result<String> {
+        let place = self.names.iter().position(|it| says_marked(it));
+        let cell = place.and_then(|it| cells.get_mut(it)).map(std::mem::take);
+        let cell = cell.unwrap_or_default();
+        let sign = cell.replace(CURLED, "").replace('\'', "");
+        let is_sign =
+            |word: &str| word.starts_with(ALL_MARKED) || word.eq_ignore_ascii_case(SOME_MARKED);
+        ensure!(
+            sign.split_whitespace().next().is_none_or(is_sign),
+            "line {line} has `{cell:.40}` under `{MARKED_FIELD}`, which only an export fills; a cell that has the \
+             separator needs quotes"
+        );
+        Ok(cell)
     }
 
     /// What a row that an export wrote says of its apostrophes. Takes that off its stamp, and moves the notes that
@@ -157,7 +168,7 @@ impl<R: BufRead> Body<R> {
             "line {line} repeats the header; remove it, or if it is data, put an apostrophe before its text and add \
              `--apostrophes remove`"
         );
-        let mut marked_cell = self.take_marked_cell(cells).unwrap_or_default();
+        let mut marked_cell = self.take_marked_cell(cells, line)?;
         let sign = self.take_export_sign(cells, &mut marked_cell);
         self.latest_sign = sign.or(self.latest_sign);
         if cells[0] == NULL_ROW && is_blank(&cells[1..]) && self.may_be_all_null() {

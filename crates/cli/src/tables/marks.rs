@@ -14,6 +14,8 @@ use super::totals::is_label;
 pub(super) const MARKED_FIELD: &str = "@marked";
 /// What follows the apostrophe of a stamp, or of the cell under [`MARKED_FIELD`], in a row whose text is all marked.
 pub(super) const ALL_MARKED: &str = "all:";
+/// What begins that cell in a row of which only the listed kinds of text are marked.
+pub(super) const SOME_MARKED: &str = "yes";
 /// The first cell of a row that has only nulls, which would otherwise look like an empty row.
 pub(super) const NULL_ROW: &str = "\\N";
 /// Where a spreadsheet may begin a cell, if it is set up for another separator and so overlooks our quotes.
@@ -103,6 +105,16 @@ pub(super) fn is_spoiled(text: &str) -> bool {
     is_numbered_error
         || (text.starts_with('#') && ERRORS.split(' ').any(|it| it == text))
         || text.split_once("E+").is_some_and(is_rounded)
+}
+
+/// Whether it has the form of a failed formula in any language, as `#¡VALOR!`, `#NOM?` and `#Н/Д` have.
+pub(super) fn is_formula_error(text: &str) -> bool {
+    let Some(code) = text.strip_prefix('#') else {
+        return false;
+    };
+    let is_part = |it: char| it.is_uppercase() || "¡¿/0_.!?".contains(it);
+    let is_marked = code.ends_with(['!', '?']) || code.contains('/');
+    is_marked && code.chars().all(is_part) && code.contains(char::is_uppercase)
 }
 
 /// This is a file format, so the list never changes.

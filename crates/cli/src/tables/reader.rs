@@ -261,10 +261,29 @@ mod tests {
             "#REF!",
             "#SPILL!",
             "#WERT!",
+            "#¡VALOR!",
+            "#NOM?",
+            "#Н/Д",
+            "#ДЕЛ/0!",
             "Err:502",
         ] {
             let refusal = read(&format!("item_id,name\n1,{cell}"), None).unwrap_err();
             assert!(refusal.to_string().contains("apostrophe"), "{refusal}");
+        }
+        for cell in ["#1", "#FF00AA", "#winning!", "#10/0"] {
+            read(&format!("item_id,name\n1,{cell}"), None).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_cell_that_spills_under_the_exports_own_column_is_refused() {
+        for spilt in ["250", " the Brave", "'s"] {
+            let file = format!("item_id,name,@marked\n1,'Axe,'all:\n2,Bow,{spilt}");
+            let refusal = format!("{:#}", read(&file, None).unwrap_err());
+            assert!(
+                refusal.contains("line 3") && refusal.contains("needs quotes"),
+                "{refusal}"
+            );
         }
     }
 
