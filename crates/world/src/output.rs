@@ -11,8 +11,8 @@ use reprise_store::{Change, Row};
 use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
-    Answer, Bytes, Error, Failure, Identity, LogLine, Position, ReducerId, Schema, Sequence,
-    SessionId, TableId, Timestamp, Type,
+    Answer, Bytes, Error, Failure, FailureKind, Identity, LogLine, Position, ReducerId, Schema,
+    Sequence, SessionId, TableId, Timestamp, Type,
 };
 
 use crate::limits::MAX_PART_BYTES;
@@ -84,6 +84,17 @@ pub struct Transaction {
     pub requests: Vec<Arc<reprise_types::outside::Request>>,
     /// What it logged.
     pub logs: Vec<LogLine>,
+}
+
+impl Transaction {
+    /// Makes it one that failed for this reason, and so did nothing.
+    pub(crate) fn undo(&mut self, reason: &str) {
+        self.finished.result = Err(Failure {
+            kind: FailureKind::Error,
+            message: reason.to_owned(),
+        });
+        (self.changes, self.events, self.requests) = Default::default();
+    }
 }
 
 /// News for a connection or a request. Every copy makes it, and the one at its origin delivers it.

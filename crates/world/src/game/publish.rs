@@ -102,6 +102,7 @@ impl Game {
         };
         next.limits.cap_bytes = self.limits.cap_bytes;
         let transcript = out.transcript.take();
+        let transactions = transcript.as_ref().map(Vec::len);
         let mut first = Output {
             transcript,
             ..Output::default()
@@ -110,6 +111,7 @@ impl Game {
             Some(it) => (next.hook(it, (Identity::OWNER, None), clock, &mut first)?).result,
             None => Ok(Bytes::new()),
         };
+        let has_run = first.transcript.as_ref().map(Vec::len) > transactions;
         self.trace = next.trace;
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
@@ -120,7 +122,16 @@ impl Game {
             "upgrade"
         };
         let explain = |it: Failure| format!("the {hook} reducer failed: {}", it.message);
-        let result = (result.map_err(explain)).and_then(|_| check(self.tables(), next.tables()));
+        let check = |_| {
+            check(self.tables(), next.tables()).inspect_err(|problem| {
+                // The reducer's transaction goes with the game in which it committed.
+                let ran = out.transcript.as_mut().filter(|_| has_run);
+                if let Some(transaction) = ran.and_then(|it| it.last_mut()) {
+                    transaction.undo(problem);
+                }
+            })
+        };
+        let result = result.map_err(explain).and_then(check);
         if result.is_ok() {
             if matches!(self.rules, Rules::Restoring(_)) {
                 self.set_conversions(&[]);

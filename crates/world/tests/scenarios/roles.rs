@@ -49,13 +49,17 @@ fn idle(schema: &Schema) -> Bytes {
 
 fn with_row(module: Bytes, revision: Revision, row: impl Data) -> Stage {
     let mut stage = bulk::published(module, revision);
+    add_row(&mut stage, row);
+    stage
+}
+
+fn add_row(stage: &mut Stage, row: impl Data) {
     value(stage.ask(Action::Import(Import {
         table: "mail".into(),
         columns: stage.world.tables().schema().tables[0].columns.clone(),
         rows: vec![row.to_packed().into()],
         is_whole: false,
     })));
-    stage
 }
 
 fn with_mail(schema: &Schema, row: Mail) -> Stage {
@@ -118,14 +122,20 @@ fn a_due_time_moves_to_another_column_only_if_that_makes_no_timer_overdue() {
         schema.reducers[0].parameters[0].ty = Type::Struct(schema.tables[0].columns.clone());
         idle(&schema)
     };
-    let moves = |row: (u8, Timestamp, Timestamp)| {
-        with_row(timers(1), Revision::NEWEST, row)
-            .upgrade(timers(2), None)
-            .is_ok()
+    let moves = |revision, rows: &[(u8, Timestamp, Timestamp)]| {
+        let mut stage = with_row(timers(1), revision, rows[0]);
+        rows[1..].iter().for_each(|&it| add_row(&mut stage, it));
+        stage.upgrade(timers(2), None).is_ok()
     };
+    let (late, made_late) = (
+        (1, START - MINUTE, START - MINUTE),
+        (2, START + MINUTE, START - SECOND),
+    );
 
-    assert!(!moves((1, START + MINUTE, Timestamp(0))));
-    assert!(moves((1, START - SECOND, START - SECOND)));
+    assert!(!moves(Revision::NEWEST, &[made_late]));
+    assert!(moves(Revision::NEWEST, &[late]));
+    assert!(!moves(Revision::NEWEST, &[late, made_late]));
+    assert!(moves(Revision(8), &[late, made_late]));
 }
 
 #[test]
@@ -152,6 +162,31 @@ fn the_upgrade_reducer_may_set_the_times_first() {
 }
 
 #[test]
+fn the_upgrade_reducer_of_a_publish_that_a_role_then_stops_has_failed_in_the_history() {
+    let mut stage = with_mail(&schema(4, false, false), mail(Timestamp(0), MINUTE));
+    let (mut timers, row) = (
+        schema(4, true, false),
+        mail(Timestamp(1), MINUTE).to_packed(),
+    );
+    (timers.reducers).push(bulk::reducer("fiddle", Trigger::Upgrade, Vec::new()));
+    let module = bulk::module(
+        &timers,
+        &[],
+        &row,
+        &[String::new(), bulk::upsert(0, row.len())],
+    );
+    stage.out.transcript = Some(Vec::new());
+
+    let problem = stage.upgrade(module, None).unwrap_err();
+
+    let [fiddle] = &stage.out.transcript.unwrap()[..] else {
+        panic!("one reducer has run");
+    };
+    assert_eq!(fiddle.finished.result.clone().unwrap_err().message, problem);
+    assert!(fiddle.changes.is_empty());
+}
+
+#[test]
 fn a_column_that_holds_a_zero_does_not_become_the_period() {
     for were_timers in [false, true] {
         let repeat = |span| {
@@ -166,6 +201,59 @@ fn a_column_that_holds_a_zero_does_not_become_the_period() {
         );
         assert_eq!(repeat(MINUTE), Ok(()));
     }
+}
+
+#[test]
+fn nor_does_one_whose_zero_a_function_passes_on_or_copies() {
+    let repeat = |revision, name: &str, span| {
+        let (once, mut repeating) = (schema(3, true, false), schema(4, true, true));
+        repeating.tables[0].columns[2].name = name.into();
+        let [old, new] = [&once, &repeating].map(|it| Type::Struct(it.tables[0].columns.clone()));
+        repeating.reducers[0].parameters[0].ty = new.clone();
+        repeating.reducers.push(Reducer {
+            returns: new,
+            ..bulk::reducer("note", Trigger::Migration, vec![Field::new("mail", old)])
+        });
+        let row = mail(START + MINUTE, span).to_packed();
+        let body = format!(
+            "(call $finish (i32.const 0) (i32.const 0) (i32.const {}))",
+            row.len()
+        );
+        let mut stage = with_row(idle(&once), revision, (1_u8, START + MINUTE, span));
+        value(stage.ask(Action::Publish {
+            module: bulk::module(&repeating, &[], &row, &[String::new(), body]),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+            destroy: vec!["mail.span".into()],
+        }));
+        stage.finish()
+    };
+
+    for name in ["span", "period"] {
+        let problem = repeat(Revision::NEWEST, name, Duration::ZERO).unwrap_err();
+        assert!(problem.contains("every millisecond"), "{problem}");
+        assert_eq!(repeat(Revision::NEWEST, name, MINUTE), Ok(()));
+        assert_eq!(repeat(Revision(8), name, Duration::ZERO), Ok(()));
+    }
+}
+
+#[test]
+fn nor_does_one_that_holds_a_zero_in_a_failed_timer() {
+    let repeat = |revision, span| {
+        let failing = bulk::module(&schema(4, true, false), &[], &[], &["unreachable".into()]);
+        let mut stage = with_row(failing, revision, mail(START, span));
+        stage.wait(SECOND);
+        assert_eq!(stage.world.failed_timers().page(None, Position(0)).len(), 1);
+        stage.upgrade(idle(&schema(4, true, true)), None)
+    };
+
+    let problem = repeat(Revision::NEWEST, Duration::ZERO).unwrap_err();
+    assert!(
+        problem.contains("some failed timers of `mail`"),
+        "{problem}"
+    );
+    assert_eq!(repeat(Revision::NEWEST, MINUTE), Ok(()));
+    assert_eq!(repeat(Revision(8), Duration::ZERO), Ok(()));
 }
 
 /// A repeating timer that is due now. Its reducer stores the row that it was handed, after running `edit` on it.

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
 pub(super) use self::jobs::Rekeying;
-use self::roles::check_new_roles;
+use self::roles::NewRoles;
 use super::{Game, Relapses, Retired, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
@@ -363,11 +363,14 @@ impl Game {
             && matches!(&self.rules, Rules::Module(old) if old.wasm == live.wasm);
         let trigger = (!is_only_new_terms).then_some(Trigger::Upgrade);
         let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
-        let check = |old: &Tables, new: &Tables| match features.guards_new_roles {
-            true => check_new_roles(&plan, [old, new], consents, now),
-            false => Ok(()),
+        let roles = NewRoles {
+            plan: &plan,
+            failed_timers: &failed_timers,
+            consents,
+            now,
+            features,
         };
-        self.hand_over(next, trigger, check, clock, out)?;
+        self.hand_over(next, trigger, |old, new| roles.check(old, new), clock, out)?;
         if features.retires_names {
             self.retired = Retired::new(names.retired);
         }
