@@ -19,6 +19,7 @@ use crate::{Built, system};
 const ENGINE: &[u8] = include_bytes!("../../../sdk/typescript-module/engine/engine.wasm");
 const BUNDLER: &str = include_str!("../../../sdk/typescript-module/bundle.js");
 const PRUNER: &str = include_str!("../../../sdk/typescript-module/prune.js");
+const LITERALS: &str = include_str!("../../../sdk/typescript-module/literals.js");
 /// The bundler's exit code when the project has no esbuild.
 const NOT_INSTALLED: i32 = 69;
 /// A script that has this word needs the revision that tells a call its budget.
@@ -90,6 +91,7 @@ fn bundle(project: &Path, what: &str) -> Result<TempDir> {
     let tools = [
         ("bundle.mjs", BUNDLER),
         ("prune.js", PRUNER),
+        ("literals.js", LITERALS),
         ("package.json", r#"{"type": "module"}"#),
     ];
     for (path, text) in SDK.iter().chain(&tools) {

@@ -114,10 +114,90 @@ fn a_package_that_has_eval_in_it_gives_no_secret_away() {
     assert!(predicted.contains("PUBLIC-refusal") && !predicted.contains("SECRET"));
 }
 
+/// What clients get of a project in which a predicted reducer reads `public`, and another reads `secret`.
+fn predicted_with(head: &str, [public, secret]: [&str; 2]) -> Result<String, String> {
+    let project = project_with(&format!(
+        r#"import {{ ensure, reducer }} from "@reprise/module";
+        {head}
+        export const walk = reducer({{ predict: true, run() {{ ensure(false, {public}); }} }});
+        export const redeem = reducer({{ run() {{ ensure(false, {secret}); }} }});"#
+    ));
+    let json = r#"{"speed": "PUBLIC, like this", "code": "SECRET", "boss": {"速さ": "PUBLIC", "weak spot": "SECRET"}}"#;
+    let script = r#"exports.speed = "PUBLIC"; exports.code = "SECRET";"#;
+    for (name, text) in [("balance.json", json), ("rules.cjs", script)] {
+        fs::write(project.path().join("src").join(name), text).unwrap();
+    }
+    let out = project.path().join("bindings");
+    output(&mut generate(project.path(), &out)).map(|_| predicted_in(&out))
+}
+
+#[test]
+fn a_secret_is_left_out_although_it_shares_a_file_an_object_or_a_statement_with_what_is_predicted()
+{
+    let json = r#"import balance from "./balance.json";"#;
+    let unpacked = format!("{json} const {{ speed, code: CODE }} = balance;");
+    let local = format!("{json} function speed() {{ const {{ speed }} = balance; return speed; }}");
+    let chained = r#"const code = () => "SECRET"; const words = { a: "PUBLIC", b: "SECRET" };
+        const rules = Object.freeze({ speed() { return words.a + ", by the rules"; }, code, b: words.b });"#;
+    for (head, reads) in [
+        (json, ["balance.speed", "balance.code"]),
+        (json, ["balance.boss.速さ", r#"balance.boss["weak spot"]"#]),
+        (&unpacked, ["speed", "CODE"]),
+        (&local, ["speed()", "balance.code"]),
+        (chained, ["rules.speed()", "rules.code() + rules.b"]),
+        (r#"const [a, b] = ["PUBLIC", "SECRET"];"#, ["a", "b"]),
+        (
+            r#"const { a, b } = { a: "PUBLIC", b: "SECRET" };"#,
+            ["a", "b"],
+        ),
+    ] {
+        let predicted = predicted_with(head, reads).unwrap();
+
+        assert!(predicted.contains("PUBLIC"), "{head}");
+        assert!(!predicted.contains("SECRET"), "{head}");
+    }
+}
+
+#[test]
+fn a_property_stays_if_a_prediction_can_reach_it_in_any_way() {
+    let head = r#"function loud() { return this.word; }
+        const key = "word", base = { word: "PUBLIC-1" }, held = { word: "PUBLIC-2", say() { return this.word; } };
+        const lent = { word: "PUBLIC-3", loud }, keyed = { word: "PUBLIC-4" }, spread = { ...base, other: 1 };
+        const fallback = { word: "PUBLIC-5" }, empty = { other: 1 };
+        function defaulted() { const { word = fallback.word } = empty; return word; }"#;
+    let public = "spread.word + held.say() + lent.loud() + keyed[key.trim()] + defaulted()";
+
+    let predicted = predicted_with(head, [public, "''"]).unwrap();
+
+    for number in 1..=5 {
+        assert!(predicted.contains(&format!("PUBLIC-{number}")), "{number}");
+    }
+}
+
+#[test]
+fn a_script_is_refused_if_what_is_predicted_cannot_be_divided_from_the_rest() {
+    for (head, problem) in [
+        (
+            r#"import { speed, code } from "./rules.cjs";"#,
+            "rules.cjs is CommonJS",
+        ),
+        (
+            r#"const [[speed], code] = [["PUBLIC"], "SECRET"];"#,
+            "players would get `code`",
+        ),
+    ] {
+        assert_says(
+            predicted_with(head, ["speed", "code"]).unwrap_err(),
+            problem,
+        );
+    }
+}
+
 #[test]
 fn a_script_is_refused_if_another_reducer_would_go_to_clients_with_a_predicted_one() {
-    let together = "export const [browse, restock] = [
-        reducer({ predict: true, run() {} }), reducer({ run() { console.log('SECRET'); } })];";
+    let together = "const pair = [
+        reducer({ predict: true, run() {} }), reducer({ run() { console.log('SECRET'); } })];
+        export const browse = pair[0], restock = pair[1];";
     let project = project_with(&(foresight_source() + together));
     let out = project.path().join("bindings");
 
