@@ -248,7 +248,7 @@ impl PendingRequest {
         let mut steps = if is_new {
             Vec::new()
         } else {
-            let told = names.retired.with_conversions(&plan.new);
+            let told = names.retired.for_clients(&plan.new);
             [plan.steps_for(&told, revision), names.steps].concat()
         };
         // The module that is already live changes nothing, and its upgrade reducer does not run.

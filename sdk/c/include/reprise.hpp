@@ -70,18 +70,13 @@ struct Rows {
 
     /// Each row as a tuple of its columns. There is no answer if those have other types.
     template <class... Columns> std::optional<std::vector<std::tuple<Columns...>>> as() const {
-        return as_rows<std::tuple<Columns...>>();
+        using Row = std::tuple<Columns...>;
+        return unpacked_if<Row>(without_names(type) == without_names(Codec<Row>::type()));
     }
 
-    /// The same as a table's rows, for a query with `every`. There is none once the table has gained a column.
+    /// The same as a table's rows, for a query with `every`. There is none if the columns have other names.
     template <class Row> std::optional<std::vector<Row>> as_rows() const {
-        if (!type.empty() && without_names(type) != without_names(Codec<Row>::type())) return std::nullopt;
-        std::vector<Row> rows(packed.size());
-        for (std::size_t place = 0; place < rows.size(); place++) {
-            reprise::unpack(reinterpret_cast<const std::uint8_t *>(packed[place].data()), packed[place].size(),
-                            rows[place]);
-        }
-        return rows;
+        return unpacked_if<Row>(type == Codec<Row>::type());
     }
 
     static Rows of(const reprise_rows &raw) {
@@ -93,6 +88,16 @@ struct Rows {
     }
 
   private:
+    template <class Row> std::optional<std::vector<Row>> unpacked_if(bool fits) const {
+        if (!type.empty() && !fits) return std::nullopt;
+        std::vector<Row> rows(packed.size());
+        for (std::size_t place = 0; place < rows.size(); place++) {
+            reprise::unpack(reinterpret_cast<const std::uint8_t *>(packed[place].data()), packed[place].size(),
+                            rows[place]);
+        }
+        return rows;
+    }
+
     /// `{id: u32, at: {x: f32}}` becomes `{u32, {f32}}`.
     static std::string without_names(const std::string &type) {
         std::string plain;

@@ -8,7 +8,7 @@ use reprise_client::{Cache, Core, Expected, Layout, RowChange, Shape};
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, Field, Position, Schema, Table, Type, row};
 
-use crate::abi::{Bytes, Change, ChangeKind, EventKind, Text};
+use crate::abi::{self, Bytes, Change, ChangeKind, EventKind, Text};
 use crate::event::OwnedEvent;
 use crate::input::plain_type;
 
@@ -57,14 +57,37 @@ fn columns_of(shape: &Shape) -> Vec<Field> {
     shape.columns.iter().map(column).collect()
 }
 
-/// A query may give a column any name, but the text of a type has only words.
+/// A query may give a column any name, but the text of a type has only words. One that has to change gets underscores
+/// until it differs from the rest.
 fn type_of_result(mut columns: Vec<Field>) -> String {
-    for column in &mut columns {
-        column.name = column
-            .name
-            .replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+    for place in 0..columns.len() {
+        let given = &columns[place].name;
+        let mut word = given.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+        while word != *given && columns.iter().any(|it| it.name == word) {
+            word.push('_');
+        }
+        columns[place].name = word;
     }
     Type::Struct(columns).to_string()
+}
+
+/// Adds a query's rows to an event. Those of a table that the game has declared get its `shape`.
+fn add_rows<'e, 'r>(
+    event: &'e mut OwnedEvent,
+    (sql, shape): (&str, Option<&Shape>),
+    columns: &[Field],
+    rows: impl Iterator<Item = &'r [u8]>,
+) -> Result<&'e mut abi::Rows, Error> {
+    let Some(shape) = shape else {
+        return Ok(event.add_result(sql, Some(&type_of_result(columns.to_vec())), rows));
+    };
+    let layout = Layout::new(shape, columns)?;
+    let project = |packed| {
+        let mut row = Vec::new();
+        layout.project(packed, &mut row).map(|()| row)
+    };
+    let rows = rows.map(project).collect::<Result<Vec<_>, _>>()?;
+    Ok(event.add_result(sql, Some(&type_of_result(columns_of(shape))), rows.iter()))
 }
 
 /// A table that an update has changed, with its name and type as that update's event has them.
@@ -95,7 +118,7 @@ impl Updates {
         }
     }
 
-    /// The core lets in no row that the game cannot read, so an error here means that it has a bug.
+    /// It fails if a sampled row has a number that the game cannot hold. The core lets in no other such row.
     pub(crate) fn describe(&mut self, cache: &Cache) -> Result<OwnedEvent, Error> {
         if !Arc::ptr_eq(&self.schema, cache.schema()) {
             self.schema = cache.schema().clone();
@@ -118,7 +141,7 @@ impl Updates {
             let is_event = matches!(change, RowChange::Event(_));
             self.add_change(places.map(|it| Some(&seen[it?])), is_event, &mut update);
         }
-        self.add_results(cache, &mut update);
+        self.add_results(cache, &mut update)?;
         Ok(update)
     }
 
@@ -190,7 +213,7 @@ impl Updates {
         }
     }
 
-    fn add_results(&mut self, cache: &Cache, update: &mut OwnedEvent) {
+    fn add_results(&mut self, cache: &Cache, update: &mut OwnedEvent) -> Result<(), Error> {
         self.results.retain(|sql, _| {
             let is_kept = cache.result(sql).is_some();
             if !is_kept {
@@ -204,11 +227,12 @@ impl Updates {
                 continue;
             }
             self.results.insert(sql.to_owned(), sampled_at);
-            let ty = type_of_result(result.columns().to_vec());
-            let shown = update.add_result(sql, Some(&ty), result.packed());
+            let shape = sampled_at.and_then(|_| self.expected.sampled_by(sql));
+            let shown = add_rows(update, (sql, shape), result.columns(), result.packed())?;
             (shown.is_sampled, shown.sampled_at) =
                 (sampled_at.is_some(), sampled_at.unwrap_or_default().0);
         }
+        Ok(())
     }
 }
 
@@ -222,21 +246,22 @@ pub(crate) fn describe_answer(
     expected.check_answer(sql, shape, core.schema())?;
     let mut settled = OwnedEvent::new(EventKind::Settled);
     settled.event.position = found.position.0;
-    let ty = type_of_result(shape.map_or_else(|| found.columns.clone(), columns_of));
-    let Some(shape) = shape else {
-        settled.add_result(sql, Some(&ty), found.rows.iter());
-        return Ok(settled);
-    };
-    let layout = Layout::new(shape, &found.columns)?;
-    let project = |packed: &reprise_types::Bytes| {
-        let mut row = Vec::with_capacity(packed.len());
-        layout.project(packed, &mut row).map(|()| row)
-    };
-    let rows = found
-        .rows
-        .iter()
-        .map(project)
-        .collect::<Result<Vec<_>, _>>()?;
-    settled.add_result(sql, Some(&ty), rows.iter());
+    let rows = found.rows.iter().map(|it| &it[..]);
+    add_rows(&mut settled, (sql, shape), &found.columns, rows)?;
     Ok(settled)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_columns_of_a_result_keep_different_names() {
+        let columns = ["金貨", "宝石", "a b", "a_b"].map(|it| Field::new(it, Type::U8));
+
+        assert_eq!(
+            type_of_result(columns.into()),
+            "{__: u8, ___: u8, a_b_: u8, a_b: u8}"
+        );
+    }
 }

@@ -11,6 +11,8 @@ use reprise_types::evolution::{
 };
 use reprise_types::{Bytes, Error, ErrorCode, Field, Reducer, Schema, Table, TableId, Type};
 
+use crate::names::{Names, sampled_table};
+
 /// Ends the variants of an enum for which the bindings can hold others too.
 const MORE_VARIANTS: &str = " | ..";
 
@@ -58,23 +60,32 @@ impl Expected {
         self.check_query(sql, schema)
     }
 
-    /// Fails if a query names a table, and a column of it that has been converted since the bindings were written.
+    /// Fails if a query names a table, and a column of it that the bindings could not read in a whole row. A query that
+    /// samples whole rows uses every column.
     pub(crate) fn check_query(&self, sql: &str, schema: &Schema) -> Result<(), Error> {
-        // Text in quotes is left out, unless there may be a comment, whose quotes need not pair up.
-        let may_have_comment = sql.contains("--") || sql.contains("/*");
-        let code = sql
-            .split('\'')
-            .step_by(if may_have_comment { 1 } else { 2 });
-        let ends_word = |it: char| !it.is_alphanumeric() && it != '_';
-        // What `(` follows is a function's name.
-        let words = (code.flat_map(|it| it.split_inclusive(ends_word)))
-            .filter(|it| !it.ends_with('('))
-            .map(|it| it.trim_end_matches(ends_word));
-        let is_named = |name: &str| words.clone().any(|it| it.eq_ignore_ascii_case(name));
-        let converted = schema.reducers.iter().filter_map(old_row);
-        let shapes = converted.filter_map(|old| self.tables.iter().find(|it| it.table == old.0));
-        (shapes.filter(|it| is_named(it.table)))
-            .try_for_each(|it| it.check_conversion(schema, is_named))
+        if self.tables.is_empty() {
+            return Ok(());
+        }
+        let (names, sampled) = (Names::of(sql), sampled_table(sql));
+        for shape in self.tables.iter().filter(|it| names.has(it.table)) {
+            let Some(live) = schema.table_id(shape.table).map(|id| schema.table(id)) else {
+                continue;
+            };
+            let is_whole = sampled == Some(shape.table);
+            shape.check_conversion(schema, |name| is_whole || names.has(name))?;
+            // The node refuses a query that does name a column which has gone.
+            let is_used = |name| is_whole || names.has(name) && live.column_place(name).is_some();
+            for column in shape.columns.iter().filter(|it| is_used(it.0)) {
+                shape.place_of(column, &live.columns)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The table whose rows a query gives, if it is a typed query with `every`.
+    pub fn sampled_by(&self, sql: &str) -> Option<&'static Shape> {
+        let table = sampled_table(sql)?;
+        self.tables.iter().find(|it| it.table == table)
     }
 
     pub(crate) fn widened_columns(&self, schema: &Schema) -> Vec<Widened> {
@@ -165,7 +176,10 @@ impl Shape {
         schema: &Schema,
         is_used: impl Fn(&str) -> bool,
     ) -> Result<(), Error> {
-        let Some(live) = schema.table_id(self.table).map(|id| schema.table(id)) else {
+        let live = schema.table_id(self.table).map(|id| schema.table(id));
+        let is_converted =
+            (schema.reducers.iter().filter_map(old_row)).any(|it| it.0 == self.table);
+        let Some(live) = live.filter(|_| is_converted) else {
             return Ok(());
         };
         let field = |(name, ty): &(&str, &str)| {
@@ -191,14 +205,15 @@ impl Shape {
 
     /// Where each of its columns is among these.
     pub(crate) fn places_in(&self, live: &[Field]) -> Result<Vec<usize>, Error> {
-        let place = |&(name, ty): &(&str, &str)| {
-            let has_grown = |it: &Field| {
-                it.name == name && growable(ty).is_some_and(|known| can_read(&known, &it.ty))
-            };
-            place_in(self.table, name, ty, live)
-                .or_else(|misfit| live.iter().position(has_grown).ok_or(misfit))
+        (self.columns.iter().map(|it| self.place_of(it, live))).collect()
+    }
+
+    fn place_of(&self, &(name, ty): &(&str, &str), live: &[Field]) -> Result<usize, Error> {
+        let has_grown = |it: &Field| {
+            it.name == name && growable(ty).is_some_and(|known| can_read(&known, &it.ty))
         };
-        self.columns.iter().map(place).collect()
+        place_in(self.table, name, ty, live)
+            .or_else(|misfit| live.iter().position(has_grown).ok_or(misfit))
     }
 }
 

@@ -33,6 +33,7 @@ mod expected;
 mod interpolator;
 mod layout;
 mod limits;
+mod names;
 mod output;
 mod own_types;
 mod packed;

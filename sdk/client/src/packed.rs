@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use reprise_types::{Bytes, Data, Field, Malformed, Type};
 
-use crate::own_types::{check_row, check_value};
+use crate::own_types::{RowReader, check_value};
 
 /// A packed row, with the columns that it is packed for. It can be used as its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,10 +17,9 @@ pub struct PackedRow<'a> {
 }
 
 impl PackedRow<'_> {
-    /// The row. It is an error if `T` is not laid out as the columns are.
+    /// The row. It is an error unless `T` is laid out as the columns are, or its fields have their names and types.
     pub fn unpack<T: Data>(self) -> Result<T, Malformed> {
-        check_row::<T>(self.columns)?;
-        T::from_packed(self.bytes)
+        RowReader::new(self.columns)?.read(self.bytes)
     }
 }
 

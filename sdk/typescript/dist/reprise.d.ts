@@ -207,11 +207,11 @@ declare class RowSet {
 	get schema(): TableSchema | undefined;
 	set schema(schema: TableSchema | undefined);
 	/** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
-	checkFit(columns: Field[]): Narrower | undefined;
+	checkFit(columns: Field[], isUsed?: (_column: string) => boolean): Narrower | undefined;
 	/** Throws if a migration function takes a row that the bindings can read, and changes the type of a column that is used. */
 	checkConversion({ tables, reducers }: Schema, isUsed?: (_column: string) => boolean): void;
 	/** Throws if a column that is selected now gives a `bigint` where the bindings have a `number`. */
-	checkWidening({ tables }: Schema, isSelected: (column: string) => boolean): void;
+	checkWidening(columns: Field[], isSelected: (column: string) => boolean): void;
 	/** Throws unless the bindings' key is the one that tells these rows apart. */
 	checkKey(key: Field[]): void;
 	/** The rows that have these values. */

@@ -175,16 +175,21 @@ export class Cache {
   }
 
   /**
-   * Throws if a query names a table, and a column of it that has been converted since the bindings were written.
-   * A result of its own does not say where its columns are from, so its numbers cannot be narrowed. It throws
-   * too if it selects one that has become a `bigint`.
+   * Throws if a query names a table, and a column of it that the bindings could not read in a whole row. A query
+   * that samples whole rows uses every column. A result of its own does not say where its columns are from, so its
+   * numbers cannot be narrowed. It throws too if it selects one that has become a `bigint`.
    */
   checkQuery(sql: string, schema: Schema, hasOwnResult = false): void {
-    const { isNamed, isSelected } = namesIn(sql);
-    for (const [name, table] of this.#tables) {
-      if (!isNamed(name)) continue;
-      table.checkConversion(schema, (it) => isNamed(it) || (hasOwnResult && isSelected(it)));
-      if (hasOwnResult) table.checkWidening(schema, isSelected);
+    const { isNamed, isSelected, sampledTable } = namesIn(sql);
+    const isUsed = (column: string) => isNamed(column) || (hasOwnResult && isSelected(column));
+    for (const { name, columns } of schema.tables) {
+      const table = this.#tables.get(name);
+      if (!table || !isNamed(name)) continue;
+      table.checkConversion(schema, isUsed);
+      // The node refuses a query that does name a column which has gone.
+      const isLive = (column: string) => columns.some((it) => it.name === column);
+      table.checkFit(columns, (it) => name === sampledTable || (isUsed(it) && isLive(it)));
+      if (hasOwnResult) table.checkWidening(columns, isSelected);
     }
   }
 

@@ -4,7 +4,12 @@ export interface Names {
   isNamed(name: string): boolean;
   /** Whether a column may be in the query's result. */
   isSelected(column: string): boolean;
+  /** The table whose whole rows it gives at a rate, if it has the form of a typed query with `every`. */
+  sampledTable: string | undefined;
 }
+
+const SAMPLED = /^\s*select\s+(?:distinct\s+)?(?:(\w+)\.)?\*\s+from\s+"?(\w+)"?\s+(\w*)/i;
+const RATE = /\severy\s+\d+\s+m?s[\s;]*$/i;
 
 export function namesIn(sql: string): Names {
   // The quotes of a comment need not pair up, and it may hold any word.
@@ -13,7 +18,10 @@ export function namesIn(sql: string): Names {
   const [list = ""] = mayHaveComment ? [code] : code.split(/[^\w".]from\b/);
   const [named, selected] = [wordsOf(code), wordsOf(list)];
   const selectsAll = /(?:select|distinct|[.,])\s*\*/.test(list);
+  const [, qualifier, table, alias] = (RATE.test(sql) && SAMPLED.exec(sql)) || [];
+  const isWhole = qualifier === undefined ? !named.has("join") : qualifier === alias;
   return {
+    sampledTable: isWhole ? table : undefined,
     isNamed: (name) => named.has(name.toLowerCase()),
     isSelected: (column) => selectsAll || selected.has(column.toLowerCase()),
   };

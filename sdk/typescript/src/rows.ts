@@ -107,9 +107,10 @@ export class RowSet {
   }
 
   /** Throws unless rows with these columns have all that the bindings promise. Returns what they must go through first. */
-  checkFit(columns: Field[]): Narrower | undefined {
+  checkFit(columns: Field[], isUsed = (_column: string) => true): Narrower | undefined {
     const grown: Field[] = [];
     for (const [name, expected] of Object.entries(this.expected)) {
+      if (!isUsed(name)) continue;
       const column = columns.find((it) => it.name === name);
       const found = column ? describe(column.type) : "gone";
       if (found === expected) continue;
@@ -147,8 +148,8 @@ export class RowSet {
   }
 
   /** Throws if a column that is selected now gives a `bigint` where the bindings have a `number`. */
-  checkWidening({ tables }: Schema, isSelected: (column: string) => boolean): void {
-    for (const { name, type } of tables.find((it) => it.name === this.name)?.columns ?? []) {
+  checkWidening(columns: Field[], isSelected: (column: string) => boolean): void {
+    for (const { name, type } of columns) {
       const known = fieldOf(this.expected, name);
       if (typeof known === "string" && isSelected(name) && becomesBigint(parse(known), type)) {
         throw outdated(`${this.name}.${name}`, known, describe(type));

@@ -215,6 +215,7 @@ class Player {
         if (command == "match") return alike(*world->tables.sample.get(number(words[0])));
         if (command == "garble") return garble();
         if (command == "misuse") return misuse();
+        if (command == "overflow") return overflow();
         if (command == "edges") return edges();
         if (command == "richest") return richest();
         if (command == "occupied") return occupied(words);
@@ -411,6 +412,32 @@ class Player {
         bool is_read = answered(world->query("SELECT COUNT(*) FROM piece")).as<std::uint64_t>().has_value();
         reasons.push_back(is_read && !is_misread ? "a total has only its own type" : "misread");
         return {join(reasons, "|")};
+    }
+
+    /// Gives numbers of other types to a reducer, a look-up and some queries.
+    Words overflow() {
+        const Reducers &call = world->reducers;
+        int negative = -5;
+        Words found;
+        for (const auto &pending : {
+                 call.place(negative, 0, 0),
+                 call.place(std::uint64_t{1} << 32, 0, 0),
+                 call.place(1.5, 0, 0),
+                 call.place(1, 0, UINT64_MAX),
+                 call.place(1, 0, 9223372036854775808.0),
+                 call.place(7.0, std::size_t{0}, negative),
+             }) {
+            pending.then([&](const auto &result) { found.push_back(result ? "committed" : result.error.code); });
+        }
+        poll_until([&] { return found.size() == 6; });
+        const PieceTable &pieces = world->tables.piece;
+        found.push_back(pieces.by_tag(negative) ? "found" : "missing");
+        for (const auto &condition :
+             {PieceColumns::tag.gt(negative), PieceColumns::slot.eq(65529), PieceColumns::tag.lt(0.5)}) {
+            auto rows = settled(world->fetch(pieces.where(condition)));
+            found.push_back(rows ? std::to_string(rows.value.size()) : rows.error.code);
+        }
+        return found;
     }
 
     Words ids(const reprise::Query<Sample> &samples) {

@@ -69,6 +69,11 @@ impl Form {
         self.heir.as_ref() == Some(&self.name)
     }
 
+    /// Its table, and the upgrade that retired it.
+    fn table_then(&self) -> (&str, u32) {
+        (&self.name.table, self.upgrade)
+    }
+
     fn includes(&self, ty: &Type) -> bool {
         can_read(&self.first_type, ty) && can_read(ty, &self.last_type)
     }
@@ -243,31 +248,66 @@ impl RetiredNames {
         }
     }
 
-    /// The schema with a migration function for each earlier form of a table in which a name meant something else.
-    /// A client closes if [such a function](converted_column) takes the table as its bindings know it.
+    /// The schema with a migration function for each earlier form of a table whose whole rows a client could misread.
+    /// A client closes if [such a function](converted_column) takes the table as its bindings know it. Publishes are
+    /// judged by this, so a change to it needs a new revision.
     pub fn with_conversions(&self, schema: &Arc<Schema>) -> Arc<Schema> {
         let live = columns_of(schema);
-        let (grown, lost): (Vec<_>, Vec<_>) = self.forms.iter().partition(|it| it.keeps_meaning());
-        let grown = BTreeSet::from_iter(grown.into_iter().map(|it| &it.name));
+        let grown = BTreeSet::from_iter(self.grown().map(|it| &it.name));
         // Once a narrowed column has grown another way, a function would close only clients from after the narrowing.
-        let must_tell = |form: &&&Form| {
+        let must_tell = |form: &&Form| {
             live.get(&form.name).is_some_and(|&ty| {
                 let is_narrowed = can_read(ty, &form.last_type) && !grown.contains(&form.name);
                 *ty != form.last_type && (is_narrowed || can_read(&form.first_type, ty))
             })
         };
-        let tables = lost
-            .iter()
-            .filter(must_tell)
-            .map(|it| (&it.name.table, it.upgrade));
+        let tables = self.lost().filter(must_tell).map(Form::table_then);
+        self.telling(schema, BTreeSet::from_iter(tables), "retired_columns")
+    }
 
+    /// The schema that clients are told. Beside those functions, it has the ones that close a client whose query only
+    /// names a column: for a name that has any other type now, and for every form that its table had before that.
+    pub fn for_clients(&self, schema: &Arc<Schema>) -> Arc<Schema> {
+        let live = columns_of(schema);
+        let first_types = BTreeMap::from_iter(self.grown().map(|it| (&it.name, &it.first_type)));
+        let must_tell = |form: &&Form| {
+            // A function must not close the later clients of a narrowed column that has only grown since.
+            let closes_later_clients =
+                (first_types.get(&form.name)).is_some_and(|it| can_read(it, &form.last_type));
+            live.get(&form.name).is_some_and(|&ty| {
+                *ty != form.last_type && (!closes_later_clients || can_read(&form.first_type, ty))
+            })
+        };
+        // The forms are in order, so this keeps each table's latest.
+        let mut latest = BTreeMap::new();
+        latest.extend(self.lost().filter(must_tell).map(Form::table_then));
+        let tables = (self.lost().map(Form::table_then))
+            .filter(|(table, upgrade)| latest.get(table).is_some_and(|it| upgrade <= it));
+        let tables = BTreeSet::from_iter(tables).into_iter().rev();
+        self.telling(&self.with_conversions(schema), tables, "retired_forms")
+    }
+
+    /// The forms whose names still lead to their values.
+    fn grown(&self) -> impl Iterator<Item = &Form> {
+        self.forms.iter().filter(|it| it.keeps_meaning())
+    }
+
+    fn lost(&self) -> impl Iterator<Item = &Form> {
+        self.forms.iter().filter(|it| !it.keeps_meaning())
+    }
+
+    /// Adds a function for each of these tables as it was before an upgrade, while there is room.
+    fn telling<'a>(
+        &self,
+        schema: &Arc<Schema>,
+        tables: impl IntoIterator<Item = (&'a str, u32)>,
+        prefix: &str,
+    ) -> Arc<Schema> {
         let (mut told, mut bytes) = (schema.clone(), 0);
-        for (number, (name, upgrade)) in BTreeSet::from_iter(tables).into_iter().enumerate() {
+        for (number, (name, upgrade)) in tables.into_iter().enumerate() {
             let table = schema.table(schema.table_id(name).expect("the column is live"));
-            let since = lost
-                .iter()
-                .filter(|it| it.name.table == *name && it.upgrade >= upgrade);
-            let function = conversion(number, table, since.copied());
+            let since = (self.lost()).filter(|it| it.name.table == name && it.upgrade >= upgrade);
+            let function = conversion(format!("{prefix}_{number}"), table, since);
             bytes += wire::Size::of(&function).bytes;
             if bytes > MAX_TOLD_CONVERSION_BYTES {
                 break;
@@ -312,7 +352,7 @@ fn steps_for_reuse(plan: &Plan, reused: &BTreeSet<ColumnName>) -> Vec<Step> {
 }
 
 /// A function that takes the table as it was before these forms were retired, and gives today's row.
-fn conversion<'a>(number: usize, table: &Table, forms: impl Iterator<Item = &'a Form>) -> Reducer {
+fn conversion<'a>(name: String, table: &Table, forms: impl Iterator<Item = &'a Form>) -> Reducer {
     let mut earlier = BTreeMap::new();
     for form in forms {
         earlier.entry(&form.name.column).or_insert(&form.last_type);
@@ -327,7 +367,7 @@ fn conversion<'a>(number: usize, table: &Table, forms: impl Iterator<Item = &'a 
         .chain(earlier)
         .map(|(name, ty)| Field::new(name, ty.clone()));
     Reducer {
-        name: format!("retired_columns_{number}"),
+        name,
         trigger: Trigger::Migration,
         parameters: vec![Field::new(&table.name, Type::Struct(takes.collect()))],
         returns: Type::Struct(table.columns.clone()),

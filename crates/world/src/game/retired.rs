@@ -43,7 +43,7 @@ impl Game {
         let told = self
             .former
             .with_conversions(&self.tables().schema().for_clients());
-        self.retired.names.with_conversions(&told)
+        self.retired.names.for_clients(&told)
     }
 
     /// The step that gives a new world this record, unless it is empty.

@@ -211,6 +211,33 @@ fn a_conversion_from_before_the_record_goes_on_closing_its_clients() {
     }
 }
 
+#[test]
+fn a_client_that_could_not_read_a_converted_column_is_told_of_that_for_good() {
+    let float = |more: &str| item(&format!("id: u8, gold: f64{more}"));
+    let stage = &mut through(&[item(FIRST), float("").converting(FIRST, ())]);
+
+    for more in ["", ", a: u8", ", a: u8, b: u8"] {
+        upgrade(stage, &float(more), &[]).unwrap();
+        assert!(is_closed(&stage.world, FIRST) && !is_closed(&stage.world, "id: u8, gold: f64"));
+    }
+}
+
+#[test]
+fn so_is_one_whose_table_had_lost_another_column_before_the_conversion() {
+    let (oldest, wide) = ("id: u8, gems: u8, gold: u32", "id: u8, gold: u64");
+    let stage = through(&[item(oldest), item(FIRST), item(wide).converting(FIRST, ())]);
+
+    assert!(is_closed(&stage.world, oldest) && !is_closed(&stage.world, wide));
+}
+
+#[test]
+fn so_is_one_whose_name_has_passed_to_a_column_of_another_type() {
+    let next = "id: u8, coins: u32, gold: f32";
+    let stage = through(&[item(FIRST), item(next).was("coins", "gold")]);
+
+    assert!(is_closed(&stage.world, FIRST) && !is_closed(&stage.world, next));
+}
+
 /// Whether the plan says that it breaks players, and whether the switch then closes a client of the live module.
 fn forecast_and_fact(mut stage: Stage, live: &str, next: &str) -> (bool, bool) {
     let schemas = [live, next].map(|it| Arc::new(item(it).schema));
@@ -219,7 +246,7 @@ fn forecast_and_fact(mut stage: Stage, live: &str, next: &str) -> (bool, bool) {
         .world
         .retired_names()
         .after(&plan, &[], Revision::NEWEST);
-    let told = names.unwrap().retired.with_conversions(&plan.new);
+    let told = names.unwrap().retired.for_clients(&plan.new);
     let steps = plan.steps_for(&told, Revision::NEWEST);
 
     upgrade(&mut stage, &item(next), &[]).unwrap();
@@ -370,7 +397,7 @@ fn in_no_short_history_does_an_old_client_read_another_meaning_without_consent()
 
             let Some(ty) = live else { continue };
             clients.push((ty, meaning));
-            let told = names.with_conversions(&Arc::new(item(&columns(live)).schema));
+            let told = names.for_clients(&Arc::new(item(&columns(live)).schema));
             for &(known, its_meaning) in clients.iter().filter(|it| is_readable(it.0, ty)) {
                 let row = fields(&columns(Some(known)));
                 let closes = converted_column(&row, &told.tables[0], &told);

@@ -10,7 +10,7 @@
 #include <locale>
 #include <sstream>
 
-#include "values.hpp"
+#include "arguments.hpp"
 
 namespace reprise {
 
@@ -39,11 +39,9 @@ struct Sql {
 
 namespace detail {
 
-template <class T> struct IsOptional : std::false_type {};
-template <class T> struct IsOptional<std::optional<T>> : std::true_type {};
-
 template <class T> bool is_null(const T &) { return false; }
 template <class T> bool is_null(const std::optional<T> &value) { return !value; }
+template <class T> bool is_null(const Given<T> &given) { return detail::is_null(given.value); }
 
 inline std::string quoted(std::string_view text) {
     std::string sql = "'";
@@ -89,6 +87,14 @@ template <class T> Sql literal(const T &value) {
     }
 }
 
+/// A node compares truly with an integer that the column cannot hold.
+template <class T> Sql operand(const T &value) { return detail::literal(value); }
+template <class T> Sql operand(const Given<T> &given) {
+    if (given.fits) return detail::literal(given.value);
+    return given.digits.empty() ? Sql("0").refuse("a column is compared with a number that it cannot hold")
+                                : given.digits;
+}
+
 } // namespace detail
 
 /// Something that is true of some rows. Combine them with `&&`, `||` and `!`.
@@ -115,16 +121,16 @@ template <class Row, class T> struct Column {
     const char *name;
 
     /// With no value, these two ask whether it is null.
-    Condition<Row> eq(const T &value) const {
-        return detail::is_null(value) ? is_null() : is("= " + detail::literal(value));
+    Condition<Row> eq(const Argument<T> &value) const {
+        return detail::is_null(value) ? is_null() : is("= " + detail::operand(value));
     }
-    Condition<Row> ne(const T &value) const {
-        return detail::is_null(value) ? is("IS NOT NULL") : is("<> " + detail::literal(value));
+    Condition<Row> ne(const Argument<T> &value) const {
+        return detail::is_null(value) ? is("IS NOT NULL") : is("<> " + detail::operand(value));
     }
-    Condition<Row> lt(const T &value) const { return is("< " + detail::literal(value)); }
-    Condition<Row> le(const T &value) const { return is("<= " + detail::literal(value)); }
-    Condition<Row> gt(const T &value) const { return is("> " + detail::literal(value)); }
-    Condition<Row> ge(const T &value) const { return is(">= " + detail::literal(value)); }
+    Condition<Row> lt(const Argument<T> &value) const { return is("< " + detail::operand(value)); }
+    Condition<Row> le(const Argument<T> &value) const { return is("<= " + detail::operand(value)); }
+    Condition<Row> gt(const Argument<T> &value) const { return is("> " + detail::operand(value)); }
+    Condition<Row> ge(const Argument<T> &value) const { return is(">= " + detail::operand(value)); }
     Condition<Row> is_null() const { return is("IS NULL"); }
 
     /// Whether it is the identity of whoever is asking.

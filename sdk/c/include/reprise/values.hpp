@@ -146,10 +146,11 @@ template <class T, class = void> struct Codec;
 template <class T> void write(Writer &out, const T &value) { Codec<T>::write(out, value); }
 template <class T> void read(Reader &in, T &value) { Codec<T>::read(in, value); }
 
+/// It is empty, and so the key of no row, if a value cannot be written.
 template <class... Values> std::string pack(const Values &...values) {
     Writer out;
     (reprise::write(out, values), ...);
-    return std::move(out.bytes);
+    return out.problem ? std::string() : std::move(out.bytes);
 }
 
 /// Whether the bytes were just one `T`.

@@ -24,7 +24,7 @@ use outgrown::Outgrown;
 pub use result::LiveResult;
 
 use crate::PackedRow;
-use crate::own_types::check_row;
+use crate::own_types::RowReader;
 
 /// Typical keys and rows are held inline, so that patching a row reads one place in memory.
 type Key = SmallVec<[u8; 16]>;
@@ -163,17 +163,17 @@ impl CachedTable {
         self.rows.get(key)?.row()
     }
 
-    /// Every row. It is an error if `T` is not laid out as the table is.
+    /// Every row. It is an error unless `T` is laid out as the columns are, or its fields have their names and types.
     pub fn rows<T: Data>(&self) -> Result<Vec<T>, Malformed> {
-        check_row::<T>(&self.columns)?;
-        self.packed().map(T::from_packed).collect()
+        let reader = RowReader::new(&self.columns)?;
+        self.packed().map(|it| reader.read(it)).collect()
     }
 
     /// The row with this primary key.
     pub fn get<T: Data>(&self, key: impl KeyPart) -> Result<Option<T>, Malformed> {
-        check_row::<T>(&self.columns)?;
+        let reader = RowReader::new(&self.columns)?;
         let mut packed_key = Vec::new();
         key.pack_key(&mut packed_key);
-        self.get_packed(&packed_key).map(T::from_packed).transpose()
+        (self.get_packed(&packed_key).map(|it| reader.read(it))).transpose()
     }
 }

@@ -7,7 +7,7 @@ use reprise_types::protocol::{ResultShape, sample};
 use reprise_types::{Data, Field, Malformed, Position, row, wire};
 
 use super::apply::NO_SUCH_ROW;
-use crate::own_types::check_row;
+use crate::own_types::RowReader;
 
 /// What one such query has, as of the view's position unless it has `EVERY`.
 #[derive(Debug, Default)]
@@ -38,12 +38,13 @@ impl LiveResult {
         self.rows.values().map(Vec::as_slice)
     }
 
-    /// Every row. It is an error if `T` is not laid out as the columns are.
+    /// Every row. It is an error unless `T` is laid out as the columns are, or its fields have their names and types.
     pub fn rows<T: Data>(&self) -> Result<Vec<T>, Malformed> {
-        if let Some(shape) = &self.shape {
-            check_row::<T>(&shape.columns)?;
-        }
-        self.packed().map(T::from_packed).collect()
+        let Some(shape) = &self.shape else {
+            return Ok(Vec::new());
+        };
+        let reader = RowReader::new(&shape.columns)?;
+        self.packed().map(|it| reader.read(it)).collect()
     }
 
     /// Whether the latest update said anything of it.

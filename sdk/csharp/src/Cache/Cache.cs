@@ -56,8 +56,15 @@ namespace Reprise
         private readonly List<Showing> showings = new List<Showing>();
         private readonly Reader sections = new Reader(), operations = new Reader(), values = new Reader();
         private readonly Writer scratch = new Writer();
+        /// <summary>The schema that queries were last checked against, and those of its tables that are not as the bindings know them.</summary>
+        private Schema compared;
+        private List<TableSchema> changed;
 
-        public void Bind(string table, Mirror mirror) => mirrors.Add(table, mirror);
+        public void Bind(string table, Mirror mirror)
+        {
+            mirrors.Add(table, mirror);
+            compared = null;
+        }
 
         public LiveResult Result(string sql)
         {
@@ -89,21 +96,33 @@ namespace Reprise
             if (!source.HasOwnResult) Point(source, table);
         }
 
-        /// <summary>Throws if a query names a table, and a column of it that has been converted since the bindings were written.</summary>
+        /// <summary>Throws if a query names a table, and a column of it that the bindings could not read in a whole row.</summary>
         /// <remarks>
-        /// A result of its own does not say where its columns are from, so its numbers cannot be narrowed. It throws too
-        /// if it selects one that has become wider.
+        /// A query that samples whole rows uses every column. A result of its own does not say where its columns are
+        /// from, so its numbers cannot be narrowed. It throws too if it selects one that has become wider.
         /// </remarks>
         public void CheckQuery(string sql, Schema schema, bool hasOwnResult = false)
         {
-            if (schema.OldRows.Count == 0 && !hasOwnResult) return;
-            var names = new QueryNames(sql);
-            foreach (var table in mirrors.Where(it => names.IsNamed(it.Key)))
+            if (compared != schema) changed = schema.Tables.Where(it => ShapeOf(it)?.IsAsBuilt(it) == false).ToList();
+            compared = schema;
+            if (changed.Count > 0) CheckNames(new QueryNames(sql), schema, hasOwnResult);
+        }
+
+        private void CheckNames(QueryNames names, Schema schema, bool hasOwnResult)
+        {
+            Func<string, bool> isUsed = column => names.IsNamed(column) || hasOwnResult && names.IsSelected(column);
+            foreach (var table in changed.Where(it => names.IsNamed(it.Name)))
             {
-                table.Value.Shape.CheckConversion(schema, it => names.IsNamed(it) || hasOwnResult && names.IsSelected(it));
-                if (hasOwnResult) table.Value.Shape.CheckWidening(schema, names.IsSelected);
+                var shape = ShapeOf(table);
+                shape.CheckConversion(schema, isUsed);
+                // The node refuses a query that does name a column which has gone.
+                shape.Within(table.Columns, column =>
+                    table.Name == names.SampledTable || isUsed(column) && table.Columns.Any(it => it.Name == column));
+                if (hasOwnResult) shape.CheckWidening(table.Columns, names.IsSelected);
             }
         }
+
+        private Shape ShapeOf(TableSchema table) => mirrors.TryGetValue(table.Name, out var mirror) ? mirror.Shape : null;
 
         private void Point(Source source, int table)
         {

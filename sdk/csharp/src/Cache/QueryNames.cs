@@ -21,7 +21,16 @@ namespace Reprise
             named = WordsOf(code);
             selected = WordsOf(list);
             selectsAll = Regex.IsMatch(list, @"(select|distinct|[.,])\s*\*");
+
+            if (!Regex.IsMatch(code, @"\severy\s+\d+\s+m?s[\s;]*$")) return;
+            var parts = Regex.Match(sql, @"(?i)^\s*select\s+(?:distinct\s+)?(?:(\w+)\.)?\*\s+from\s+""?(\w+)""?\s+(\w*)",
+                RegexOptions.CultureInvariant).Groups;
+            var isWhole = parts[1].Success ? parts[1].Value == parts[3].Value : !IsNamed("join");
+            if (isWhole) SampledTable = parts[2].Value;
         }
+
+        /// <summary>The table whose whole rows it gives at a rate, if it has the form of a typed query with <c>Every</c>.</summary>
+        public string SampledTable { get; }
 
         public bool IsNamed(string name) => named.Contains(name);
 

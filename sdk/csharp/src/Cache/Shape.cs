@@ -57,9 +57,8 @@ namespace Reprise
         }
 
         /// <summary>Throws if a column that is selected now holds a number of another type than the bindings have.</summary>
-        internal void CheckWidening(Schema schema, Func<string, bool> isSelected)
+        internal void CheckWidening(IReadOnlyList<Field> live, Func<string, bool> isSelected)
         {
-            var live = schema.Tables.Where(it => it.Name == Table).SelectMany(it => it.Columns).ToList();
             foreach (var column in columns.Where(it => isSelected(it.Key)))
             {
                 var found = live.FirstOrDefault(it => it.Name == column.Key)?.Type;
@@ -72,12 +71,17 @@ namespace Reprise
             columns.All(column => fields.Any(it => it.Name == column.Key
                 && (it.Type.ToString() == column.Value || DataType.Parse(column.Value).Fits(it.Type, isSent: false))));
 
+        /// <summary>Whether the table still has every column that the bindings know, with the same type.</summary>
+        internal bool IsAsBuilt(TableSchema live) =>
+            columns.All(column => live.Columns.Any(it => it.Name == column.Key && it.Type.ToString() == column.Value));
+
         /// <summary>Throws unless rows with these columns have all that the bindings promise.</summary>
-        internal Layout Within(IReadOnlyList<Field> live)
+        /// <remarks>With <paramref name="isUsed"/>, only those columns count.</remarks>
+        internal Layout Within(IReadOnlyList<Field> live, Func<string, bool> isUsed = null)
         {
             var names = live.Select(column => column.Name).ToList();
             var layout = new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray(), live);
-            foreach (var column in columns)
+            foreach (var column in columns.Where(it => isUsed == null || isUsed(it.Key)))
             {
                 var place = names.IndexOf(column.Key);
                 var found = live.ElementAtOrDefault(place)?.Type;

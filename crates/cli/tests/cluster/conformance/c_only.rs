@@ -2,8 +2,11 @@
 
 use std::process::Command;
 
+use serde_json::json;
+
 use super::builds::{build_sanitized, generate};
 use super::player::Player;
+use super::views::place;
 use crate::rig::{Stage, assert_says, output, repository, run};
 
 #[test]
@@ -34,6 +37,22 @@ fn a_cpp_query_that_cannot_be_meant_is_refused_by_name() {
         "a total has only its own type",
     ];
     assert_eq!(Vec::from_iter(reasons.split('|')), expected);
+}
+
+#[test]
+fn a_number_that_cpp_would_have_wrapped_is_refused_or_compared_truly() {
+    let (stage, mut player) = (Stage::alone("gamut"), Player::in_cpp());
+    place(&stage, u32::MAX - 4, 0, 1);
+    player.join(&stage, &stage.urls[0], "zone:0");
+
+    let refusals = "bad_arguments ".repeat(5);
+    player.expect(
+        "overflow",
+        &format!("ok {refusals}committed missing 2 0 bad_query"),
+    );
+
+    let tags = stage.rows("SELECT tag FROM piece ORDER BY tag");
+    assert_eq!(tags, json!([{"tag": 7}, {"tag": u32::MAX - 4}]));
 }
 
 /// Unreal and Godot are built without exceptions, and the first without RTTI, and with macros that have plain names.

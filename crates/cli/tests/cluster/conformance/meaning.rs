@@ -70,19 +70,13 @@ fn the_result_of_a_query_of_whole_rows_has_that_querys_rows_alone() {
     }
 }
 
-/// The Rust builder's text has a test of its own.
 #[test]
 fn a_built_query_may_have_a_rate() {
     let stage = Stage::with("gamut");
     place(&stage, 1, 1, 10);
     place(&stage, 2, 2, 20);
     stage.run("label", json!({"tag": 2, "text": "two"}));
-    for mut player in [
-        Player::in_typescript(),
-        Player::in_csharp(),
-        Player::in_cpp(),
-    ] {
-        player.join(&stage, &stage.urls[0], "labelled");
+    for mut player in Player::all_at(&stage, 0, "labelled") {
         player.expect("rows labelled", "ok 2/2/20");
     }
 }

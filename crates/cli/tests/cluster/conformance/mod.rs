@@ -15,6 +15,7 @@ mod meaning;
 mod overflow;
 mod player;
 mod races;
+mod readings;
 mod refreshing;
 mod routes;
 mod rust_only;

@@ -18,7 +18,7 @@ const PASSING: [&str; 3] = ["throttled", "overloaded", "unavailable"];
 const CPP: &str = "C++";
 
 pub(super) struct Player {
-    name: &'static str,
+    pub(super) name: &'static str,
     commands: Box<dyn Write + Send>,
     lines: Receiver<String>,
     /// With a folder for its settings, such as whom it trusts.

@@ -209,6 +209,7 @@ impl Player {
             }
             "occupied" => return self.occupied(words.first().map(|_| number(0))).await,
             "zones" => return self.zones(words[0].replace('+', " ")).await,
+            "rows" => return self.rows(query(words[0])).await,
             "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
@@ -221,6 +222,12 @@ impl Player {
 
     async fn zones(&self, sql: String) -> Answer {
         Ok(self.world.read(move |it| zones(it.cache(), &sql)).await?)
+    }
+
+    async fn rows(&self, sql: String) -> Answer {
+        let rows = move |cache: &Cache| cache.result(&sql).map(|it| it.rows::<Piece>().unwrap());
+        let rows = self.world.read(move |it| rows(it.cache())).await?;
+        Ok(by_tag(rows.iter().flatten()))
     }
 
     async fn close(&self, bumps: u32) {
@@ -337,6 +344,8 @@ fn query(word: &str) -> String {
             let top = Piece::all().order_by_descending(Piece::WORTH);
             (Label::all().join(top.limit(number.into()), Label::TAG, Piece::TAG)).into()
         }
+        "labelled" => (Piece::all().join(Label::all(), Piece::TAG, Label::TAG))
+            .every(Duration::from_millis(100)),
         "tally" => Tally::all().filter(Tally::OWNER.is_caller()).into(),
         "ticks" => Tick::all().into(),
         "samples" => Sample::all().into(),
