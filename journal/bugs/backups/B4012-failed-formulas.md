@@ -8,7 +8,7 @@
 
 **Fix.** It now has the newer ones, the German ones, and LibreOffice's numbered ones. An export marks the same texts. Refusing all text of the form `#WORD!` was not chosen, since players write that too.
 
-**Left.** The errors of other languages are still taken as text.
+**Other languages (K8-5).** Their errors were still stored as text. Now that an export marks all text, an unmarked cell of that form is refused: `#`, capitals, and a closing `!` or `?` or a slash, as in `#¡VALOR!` and `#Н/Д`. A player's `#WIN!` in a typed file needs an apostrophe.
 
 **Test.** `text_that_a_spreadsheet_has_spoiled_is_refused` in `cli/src/tables/reader.rs`. It was seen to fail.
 

@@ -6,8 +6,11 @@
 
 **The cause.** A parameter with no type was described as whole beside a whole default, and the driver cut it. By PostgreSQL's rules it is whole there too, but arithmetic for a float already avoids that guess ([B5302](B5302-untyped-division.md)).
 
-**The fix.** `COALESCE` follows the rule of arithmetic: in a value for a float that has no division, such a parameter is a float. With a division it is still whole, and so it is for an integer column, as in `gold = gold * $1`.
+**The fix.** `COALESCE` follows the rule of arithmetic: in a value for a float that has no division, such a parameter is a float.
 
 **The test.** `nor_is_one_narrowed_in_any_other_value_for_a_float`, in `query/tests/stories/constants.rs`. An outside check through asyncpg found that this case held, and that B4001 and B4002 were left.
 
-**What it cost.** Nothing.
+**The rest.** For an integer column, `gold = gold * $1` with 0.5 still stored 0. The parameter is still worked out as an integer there, so that whole arguments stay exact, but a driver is told `numeric`. It then sends the fraction, which is refused with the advice to cast it.
+Working it out as a float would have rounded 64-bit ids, and made `gold / $1` need a cast. The test is `a_fraction_in_arithmetic_for_an_integer_is_sent_and_refused`, in `query/tests/stories/meanings.rs`.
+
+**What it cost.** A driver that insists on the described type, and is given an integer, needs `$1::bigint`.

@@ -87,23 +87,28 @@ impl Edition {
             renamed: Vec::from_iter(self.renamed.map(|it| (it.0.into(), it.1.into()))),
             ..Heritage::default()
         };
-        let description = wire::encode(&(self.schema(), vec![heritage]));
         let row = self.converts.as_ref().map_or(&[][..], |it| &it.1);
-        let quoted = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\\{it:02x}")));
-        let text = format!(
-            r#"(module (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
-                (memory 1) (data (i32.const 0) "{}") (data (i32.const 256) "{}")
-                (func (export "reprise_call") (param i32 i32)
-                    (call $finish (i32.const 0) (i32.const 0) (i32.const {})))
-                (func (export "reprise_describe")
-                    (call $finish (i32.const 0) (i32.const 256) (i32.const {}))))"#,
-            quoted(row),
-            quoted(&description),
-            row.len(),
-            description.len(),
-        );
-        wat::parse_str(text).unwrap()
+        module(&self.schema(), &[heritage], row)
     }
+}
+
+/// Any reducer of it returns `row`.
+fn module(schema: &Schema, heritage: &[Heritage], row: &[u8]) -> Vec<u8> {
+    let description = wire::encode(&(schema, heritage));
+    let quoted = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\\{it:02x}")));
+    let text = format!(
+        r#"(module (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
+            (memory 1) (data (i32.const 0) "{}") (data (i32.const 256) "{}")
+            (func (export "reprise_call") (param i32 i32)
+                (call $finish (i32.const 0) (i32.const 0) (i32.const {})))
+            (func (export "reprise_describe")
+                (call $finish (i32.const 0) (i32.const 256) (i32.const {}))))"#,
+        quoted(row),
+        quoted(&description),
+        row.len(),
+        description.len(),
+    );
+    wat::parse_str(text).unwrap()
 }
 
 /// What each client gets in each way, once a world of the bindings' time has been through these editions.
@@ -196,6 +201,27 @@ fn a_dropped_column() {
 fn a_name_that_passes_to_a_column_of_another_type() {
     let columns = "tag: u32, zone: u32, coins: i64, worth: f32";
     assert_none_misreads(&[with(columns).was("coins", "worth")]);
+}
+
+#[test]
+fn an_enums_first_payload() {
+    let stage = Stage::alone("gamut");
+    for (world, variant, answer) in [
+        ("plain", "Sly", "ok"),
+        ("laden", "Hunting: u32", "error outdated_client"),
+    ] {
+        let mut sample = SCHEMA.table(SCHEMA.table_id("sample").unwrap()).clone();
+        let mood = sample.columns.iter_mut().find(|it| it.name == "mood");
+        mood.unwrap().ty = parse_type(&format!("(Calm | Wild | {variant})")).unwrap();
+        let (tables, reducers) = (vec![sample], Vec::new());
+        let module = module(&Schema { tables, reducers }, &[], &[]);
+        stage.publish(world, &module).unwrap();
+
+        for mut player in Player::all() {
+            player.ask(&format!("connect {} {world} - usual", stage.urls[0]));
+            player.expect("view SELECT+id,+mood+FROM+sample", answer);
+        }
+    }
 }
 
 #[test]
