@@ -1,8 +1,10 @@
 // @ts-check
-// The changes that have been confirmed, and whose outcomes no one has seen yet. Each keeps its idempotency key
+// The changes that have been confirmed, and that no one has dismissed yet. Each keeps its idempotency key
 // through a reload, and in every tab, so that sending it again runs it only once.
 
 const PREFIX = "reprise-unsettled ";
+/** Storage is small. Older changes that have ended make way, and those in doubt never do. */
+const MAX_ENDED = 50;
 
 /** @typedef {{ path: string, body: string }} Request */
 /** @typedef {{ name: string, nonce: string }} World The nonce tells it from any other that has had its name. */
@@ -14,7 +16,7 @@ const PREFIX = "reprise-unsettled ";
  * @property {string} key
  * @property {number} confirmedAt In milliseconds since 1970.
  * @property {number} attempts
- * @property {Outcome} [outcome] Set if it came while no one was looking.
+ * @property {Outcome} [outcome] Set once it has ended.
  */
 
 /** @typedef {Request & Progress} Change */
@@ -70,13 +72,15 @@ export function hasOneAttempt(change) {
 }
 
 /**
- * Keeps an outcome for someone to see, unless they have seen another attempt's.
+ * Keeps an outcome for someone to see, unless they have dismissed another attempt's.
  * @param {Change} change
  * @param {Outcome} outcome
  */
 export function noteOutcome(change, outcome) {
   const known = read(nameOf(change));
   if (known) write({ ...known, outcome });
+  const ended = unsettledChanges().filter((it) => it.outcome && it.key !== change.key);
+  ended.slice(0, -MAX_ENDED).forEach(forgetChange);
 }
 
 /** @param {Change} change */

@@ -80,7 +80,8 @@ export function change(pulse, world) {
     fill(status, badge("warm", "waiting for the world"));
 
     const { verdict, text } = await attempt(change);
-    if (verdict && isOpen && !document.hidden) forgetChange(change);
+    // A page that is being reloaded lives on unseen, so only the operator can say that they know of a change that ran.
+    if (verdict === "not done" && isOpen && !document.hidden) forgetChange(change);
     else if (verdict) noteOutcome(change, { verdict, text });
     const earlier =
       change.attempts > 0 && `The change of ${timeOf(change)}, which ran at most once. `;
@@ -142,7 +143,7 @@ export function change(pulse, world) {
         changes.filter((it) => !it.outcome),
       ),
       list(
-        "These ended while you were away",
+        "These have ended",
         changes.filter((it) => it.outcome),
       ),
     );

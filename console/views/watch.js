@@ -45,7 +45,9 @@ export async function watch(client, sql, grid, signal) {
 
   try {
     await client.setView([sql]);
-    const ordered = hasOrder(sql) ? orderedReader(client, sql) : undefined;
+    // A sample has an order and a position of its own.
+    const needsOrder = hasOrder(sql) && result.sampledAt === undefined;
+    const ordered = needsOrder ? orderedReader(client, sql) : undefined;
     const light = lighter();
     for (; !signal.aborted; await new Promise((wake) => setTimeout(wake, REDRAW_MS))) {
       if (loss) throw loss;
@@ -55,7 +57,8 @@ export async function watch(client, sql, grid, signal) {
       }
       const { columns = [], kind } = result.schema ?? {};
       const rows = kind === "events" ? [...events] : [...result];
-      const found = ordered ? ordered() : { columns, rows, position: client.position };
+      const position = result.sampledAt ?? client.position;
+      const found = ordered ? ordered() : { columns, rows, position };
       if (found) grid.show({ ...found, lit: light(found.rows) }, badge("good", "live"));
     }
   } finally {

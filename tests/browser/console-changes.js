@@ -33,6 +33,14 @@ await paste("Statements", "UPDATE account SET balance = 3 -- ticket 41\nWHERE id
 await shows("[role=status]", "Rows written");
 assert.match(await status.innerText(), /Rows written: 1$/);
 
+// The page cannot tell whether anyone saw that, since it lives on while a reload waits for a frozen node.
+await page.reload();
+await shows(".card", /have ended.*ticket 41.*Rows written: 1/s);
+await paste("Statements", "UPDATE account SET balance = 3 -- ticket 41\nWHERE id = 2");
+await shows("[role=status]", "which ran at most once");
+assert.match(question, /and it ran/);
+await page.getByText("Dismiss").click();
+
 // The next write runs, and its reply is lost.
 let lose;
 const lost = new Promise((resolve) => (lose = resolve));
@@ -53,6 +61,7 @@ await paste("Statements", GIFT);
 await shows("[role=status]", /The change of .*, which ran at most once.*Rows written: 1/);
 assert.match(question, /and may have run/);
 await page.getByText("may or may not have run").waitFor({ state: "detached" });
+await page.getByText("Dismiss").click();
 
 // The world says nothing for a while, as beside a frozen replica. Support goes away, and comes back to try again.
 let thaw;
@@ -70,12 +79,12 @@ for (const statement of [BONUS, BONUS, MISTAKE]) {
   await shows(".card code", statement);
 }
 thaw();
-await shows(".card", /ended while you were away.*balance \+ 1000.*Rows written: 1/);
-await shows(".card", /ended while you were away.*gold = 1.*not done/);
+await shows(".card", /have ended.*balance \+ 1000.*Rows written: 1/);
+await shows(".card", /have ended.*gold = 1.*not done/);
 await page.unrouteAll({ behavior: "wait" });
 assert.equal(await page.locator("[data-key]").count(), 2);
 for (const _ of [BONUS, MISTAKE]) await page.getByText("Dismiss").first().click();
-await page.getByText("ended while you were away").waitFor({ state: "detached" });
+await page.getByText("have ended").waitFor({ state: "detached" });
 
 await follow("tables");
 await paste("Query", "SELECT COUNT(*) AS n FROM account -- the rich\nWHERE balance > 3");

@@ -70,6 +70,15 @@ await holds("3 1 2");
 await page.reload();
 await holds("3 1 2");
 
+// A sample has its own order, keeps equal rows, and moves on while the view's position stands still.
+await press("Watch", "SELECT zone FROM piece WHERE worth > 15 ORDER BY worth EVERY 50 MS");
+await holds("1 1");
+const position = async () => /position\s*([\d,]+)/.exec(await page.locator("main").innerText())[1];
+const before = await position();
+await ask("place 5 2 25");
+await holds("1 2 1");
+assert.notEqual(await position(), before);
+
 await press("Watch", "SELECT * FROM tick");
 await shows(".note", /live\s*0 rows/);
 await ask("bump");

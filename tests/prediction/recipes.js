@@ -45,6 +45,7 @@ const ranks = await recipes.watchRanks(ada);
 assert.deepEqual([ranks.rank(), ranks.top().map((it) => it.points)], [3, [9, 7, 5]]);
 await order("award", { owner: ada.identity, points: 3 });
 await until(ada, () => ranks.rank() === 2);
+assert.equal((await recipes.watchRanks(joe)).rank(), undefined);
 
 await order("grant", { owner: ada.identity, kind: "ore", count: 2 });
 for (const { identity } of [bob, eve])
@@ -75,4 +76,20 @@ await seated[0];
 await until(joe, () => ahead.get(joe) === 0);
 bob.close();
 await seated[1];
+
+// Eve reloads her page, so her new session begins before her old one ends. She is still to be paired, and has no seat.
+const reloaded = await World.connect({ ...options, token: eve.token });
+const late = await arrive();
+const paired = recipes.findRival(reloaded, 3000);
+while ((await admin.sql("SELECT * FROM seeker WHERE rating = 3000")).rows.length === 0)
+  await sleep(5);
+for (const world of [late, reloaded]) {
+  const seat = recipes.waitForSeat(world, (count) => ahead.set(world, count));
+  seated.push(seat.then(() => assert.ok(ahead.has(world), "she was let in at once")));
+  while (!ahead.has(world)) await sleep(5);
+}
+eve.close();
+await seated[2];
+assert.equal((await admin.sql("SELECT * FROM seeker")).rows.length, 1);
+assert.equal(await recipes.findRival(late, 3000), await paired);
 process.exit();

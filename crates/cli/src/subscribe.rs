@@ -100,7 +100,8 @@ fn show_change(
 
 /// A query that names columns or totals is shown whole each time that it changes.
 fn show_result(position: Position, result: &LiveResult, output: Output) -> Result<()> {
-    let (ty, position) = (Type::Struct(result.columns().to_vec()), position.0);
+    let position = result.sampled_at().unwrap_or(position).0;
+    let ty = Type::Struct(result.columns().to_vec());
     let rows = result.packed().map(|row| json::from_packed(&ty, row));
     let rows = serde_json::Value::Array(rows.collect::<Result<_, _>>()?);
     let line =

@@ -1,14 +1,19 @@
 // The game's half of docs/guide/recipes.md. `world` is a connection that was made with this module's bindings.
 
-/** The top ten, best first, and the player's own rank. Both stay up to date. */
+/** The top ten, best first, and the player's own rank, if they have a score. Both stay up to date. */
 export async function watchRanks(world) {
   const best = String(world.tables.score.orderBy("points", "desc").limit(10));
   const above = `SELECT COUNT(*) AS players FROM score
     WHERE points > (SELECT points FROM score WHERE owner = :caller)`;
-  await world.subscribe(best, above);
+  const { score } = world.tables;
+  await world.subscribe(
+    best,
+    above,
+    score.where((it) => it.owner.eq(world.identity)),
+  );
   return {
     top: () => [...world.result(best)].sort((left, right) => right.points - left.points),
-    rank: () => Number([...world.result(above)][0].players) + 1,
+    rank: () => score.get(world.identity) && Number([...world.result(above)][0].players) + 1,
   };
 }
 
@@ -27,7 +32,8 @@ export async function waitForSeat(world, show) {
   const ahead = `SELECT COUNT(*) AS players FROM ticket WHERE number < ${number}`;
   await world.subscribe(world.tables.seat, ahead);
   await until(world, () => {
-    if (world.tables.seat.size > 0) return true;
+    // Another seat may be that of the page before a reload, and is about to be given up.
+    if (world.tables.seat.find({ number })) return true;
     show(Number([...world.result(ahead)][0].players));
   });
   await world.unsubscribe(ahead);

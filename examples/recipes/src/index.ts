@@ -1,7 +1,7 @@
 // The module's half of docs/guide/recipes.md. Each file stands alone.
 
 import { onDisconnect } from "@reprise/module";
-import { seekers } from "./matchmaking.js";
+import { stopSeeking } from "./matchmaking.js";
 import { leaveQueue } from "./queue.js";
 
 export * from "./market.js";
@@ -12,5 +12,5 @@ export * from "./ranks.js";
 
 export const leave = onDisconnect((tx) => {
   leaveQueue(tx);
-  seekers.delete(tx.caller);
+  stopSeeking(tx);
 });

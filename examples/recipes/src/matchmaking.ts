@@ -1,11 +1,11 @@
 // Pairs players of about one rating, and gives both the key of their match.
 
-import { reducer, t, table } from "@reprise/module";
+import { fail, reducer, t, table, type Tx } from "@reprise/module";
 
 const SPREAD = 100;
 
 export const seekers = table("seeker", {
-  columns: { owner: t.identity, rating: t.i32 },
+  columns: { owner: t.identity, rating: t.i32, session: t.u64 },
   key: "owner",
   indexes: { rating: "rating" },
 });
@@ -23,7 +23,8 @@ export const seek = reducer({
     seekers.delete(tx.caller);
     summonses.delete(tx.caller);
     const rival = seekers.by.rating.range({ gte: rating - SPREAD, lte: rating + SPREAD }).first();
-    if (!rival) return seekers.insert({ owner: tx.caller, rating });
+    const session = tx.session ?? fail("connect first");
+    if (!rival) return seekers.insert({ owner: tx.caller, rating, session });
 
     seekers.delete(rival.owner);
     // Whoever knows the key can enter the match, so no one else can guess it.
@@ -32,3 +33,8 @@ export const seek = reducer({
     return undefined;
   },
 });
+
+/** A reloaded page may seek before its old session ends. */
+export function stopSeeking(tx: Tx): void {
+  if (seekers.get(tx.caller)?.session === tx.session) seekers.delete(tx.caller);
+}

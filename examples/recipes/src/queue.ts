@@ -5,7 +5,7 @@ import { ensure, fail, reducer, t, table, type Tx } from "@reprise/module";
 const SEATS = 2;
 
 export const seats = table("seat", {
-  columns: { session: t.u64, owner: t.identity },
+  columns: { session: t.u64, owner: t.identity, number: t.u64 },
   key: "session",
   indexes: { owner: "owner" },
   visible: "owner = :caller",
@@ -31,7 +31,7 @@ function admit(): void {
   for (const { session, owner, number } of waiters.by.number.toArray(SEATS - seats.count())) {
     waiters.delete(session);
     tickets.delete(number);
-    seats.insert({ session, owner });
+    seats.insert({ session, owner, number });
   }
 }
 
