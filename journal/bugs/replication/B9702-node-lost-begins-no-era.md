@@ -4,6 +4,7 @@
 
 **How it shows.** A world pays coin 2 to a world on other nodes. One of its voters is then lost, and another comes back from an older image. `node lost` sees that the archive has more, and offers `--accept-loss` "to go on without those writes".
 With that flag the world goes on. It then pays coin 3, whose outcome is `Delivered`, and the receiver never gets it. The world's position also goes from 32 to 9. If the same loss is accepted by `recover`, the coin arrives and the position leaps.
+While such a world stays idle, the drill and `restore --all` also refuse it: its new branch "should be the last, but an earlier one goes further".
 
 **The promise.** A message runs once, and `Delivered` means that the receiver's reducer committed. The operator gave up earlier writes, and coin 3 came afterwards. Positions only increase, and leap after an accepted loss. It takes two faults, and the command's own advice.
 

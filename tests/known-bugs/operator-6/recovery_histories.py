@@ -1,4 +1,4 @@
-"""Random histories of accepted losses, restores, forks, wrong clocks and an upgrade: `recovery_histories.py SEED SECONDS [old] [clocks]`.
+"""Random histories of accepted losses, restores, forks, wrong clocks and an upgrade: `recovery_histories.py SEED SECONDS [old] [clocks] [calm]`.
 
 It needs no model. A step that should lose nothing must leave every world's rows and settings as they were, and no
 name's position may ever go down.
@@ -180,11 +180,11 @@ play(8)
 if OLD:
     for _ in range(2):
         note_moment(); play(5)
-    if dice.random() < 0.4:
+    if dice.random() < 0.4 and "calm" not in WORDS:
         lose_disks(); play(3)
     note_moment(); play(2)
     dice.choice([upgrade, upgrade, lose_cluster])()
-steps = [replace, replace_all, fork, lose_cluster, lose_disks, lose_disks] + ([clocks] * 3 if "clocks" in WORDS else [note_moment, go_back] + [go_back] * 2 * bool(OLD))
+steps = [replace, replace_all, fork, lose_cluster] + [lose_disks] * 2 * ("calm" not in WORDS) + ([clocks] * 3 if "clocks" in WORDS else [note_moment, go_back] + [go_back] * 2 * bool(OLD))
 while time.monotonic() - began < seconds:
     step = dice.choice(steps); say("==", step.__name__)
     step(); play(dice.randrange(0, 5))
