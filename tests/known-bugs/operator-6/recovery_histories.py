@@ -31,7 +31,8 @@ def look(world):
     highest[world] = reply["position"]
     terms = cluster.ask("GET", f"/v1/worlds/{world}/copies")[1]
     return {"notes": sorted(it["text"] for it in reply["rows"]), "got": sorted(cluster.got(world) or []), "sent": cluster.sent(world),
-            **{it: terms.get(it) for it in ("testers", "quota_bytes", "template")}, "match": bool(terms.get("match"))}
+            **{it: terms.get(it) for it in ("closed", "template")}, "match": bool(terms.get("match")),
+            "quota": cluster.status(world).get("quota_bytes")}
 
 
 def everything():
@@ -78,9 +79,9 @@ def play(steps):
             to = dice.choice(live); say("pay", world, to, count); cluster.call(world, "pay", to=to, n=count); cluster.settled(world, seconds=10)
         elif kind < 0.68:
             world = dice.choice(live); say("delete", world, cluster.run("world", "delete", world, "--yes"))
-        elif kind < 0.78:
+        elif kind < 0.80:
             verb = dice.choice(["close", "open"]); say(verb, world, cluster.run("world", verb, world))
-        elif kind < 0.84:
+        elif kind < 0.85:
             say("quota", world, cluster.ask("PUT", f"/v1/worlds/{world}/quota?bytes={(100 + count) << 20}")[0])
         elif kind < 0.92:
             say("match", world, cluster.run("world", "template", world, "--expire-after", 3600)[0], cluster.run("world", "match", world, f"m{dice.randrange(2)}")[0])
@@ -140,7 +141,7 @@ def lose_disks():
     for world, it in after.items():
         if it.get("notes") != then.get(world, {}).get("notes"):
             found(f"recover: {world} was {then.get(world)} and is {it}")
-        if before.get(world, {}).get("testers") is not None and it.get("testers") is None:
+        if before.get(world, {}).get("closed") and not it.get("closed"):
             found(f"recover: {world} was closed, and is {it}")
     compare("recover's listing", dict.fromkeys(then, 1), dict.fromkeys(after, 1))
 
@@ -157,7 +158,9 @@ def go_back():
     (at, then), before = dice.choice(past), quiet()
     rows = lambda state: {name: [it.get(part) for part in ("notes", "got", "sent")] for name, it in state.items()}
     if attempt("restore", "--all", "--replace", "--at", at):
-        release_all(); compare(f"back to {at}", rows(then), rows(everything()))
+        release_all(); after = everything(); compare(f"back to {at}", rows(then), rows(after))
+        for world in [it for it in after if then.get(it, {}).get("closed") and before.get(it, {}).get("closed") and not after[it].get("closed")]:
+            found(f"back to {at}: {world} was closed then and since, and is open")
     else:
         compare("a refused restore", before, everything())
 

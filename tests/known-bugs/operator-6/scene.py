@@ -38,4 +38,4 @@ def voters(cluster, world):
 
 
 def is_closed(cluster, world):
-    return cluster.ask("GET", f"/v1/worlds/{world}/copies")[1].get("testers") is not None
+    return cluster.ask("GET", f"/v1/worlds/{world}/copies")[1].get("closed")
