@@ -116,6 +116,7 @@ fn build_sysroot(toolchain: &Toolchain, scratch: &Path, sysroot: &Path) -> Resul
         (toolchain.cargo(flags))
             .args(["build", "--release", "--offline", "--target", TARGET])
             .args(["--target-dir", "target", "-Zbuild-std=std,panic_abort"])
+            .env("CARGO_BUILD_BUILD_DIR", "target")
             .args(["--config", "source.crates-io.replace-with='vendored'"])
             .args(["--config", &vendored])
             .env("RUSTC_BOOTSTRAP", "1")

@@ -177,6 +177,8 @@ fn build_command(toolchain: &Toolchain, package: &Package, profile: Profile) -> 
         .args(["rustc", "--lib", "--crate-type", "cdylib", "--release"])
         .args(["--quiet", "--target", TARGET, "--target-dir"])
         .arg(&package.output)
+        // A folder that the user shares between checkouts would let Cargo take another's build for this one's.
+        .env("CARGO_BUILD_BUILD_DIR", &package.output)
         .envs(
             profile
                 .settings()

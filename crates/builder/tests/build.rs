@@ -33,6 +33,22 @@ fn the_same_source_in_two_folders_builds_to_the_same_bytes() {
 }
 
 #[test]
+fn two_checkouts_that_share_cargos_build_folder_each_get_their_own_module() {
+    let shared = TempDir::new().unwrap();
+    let checkouts = [USES_STD, &USES_STD.replace("digits", "length")].map(|source| {
+        let folder = package(source, "");
+        let config = format!("[build]\nbuild-dir = {:?}", shared.path());
+        fs::create_dir(folder.path().join(".cargo")).unwrap();
+        fs::write(folder.path().join(".cargo/config.toml"), config).unwrap();
+        folder
+    });
+
+    let [first, second] = checkouts.each_ref().map(|it| build_module(it).unwrap());
+
+    assert!(first != second);
+}
+
+#[test]
 fn a_failed_build_carries_the_compilers_message() {
     let error = build_module(package("fn broken() -> u32 { nowhere }", "")).unwrap_err();
 

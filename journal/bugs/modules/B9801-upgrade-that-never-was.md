@@ -1,6 +1,6 @@
 # B9801. `history` and `bisect` show the writes of an upgrade that was given up
 
-**Open.** **Found by** the outside check of Rust modules at 2f4e801e. It is new in this release.
+**Found by** the outside check of Rust modules at 2f4e801e. It is new in this release.
 
 **How it showed.** A module paid every hero 1,000 gold in its upgrade reducer, and made a column `due`. One row was overdue, so the publish failed "and changed nothing".
 `reprise history` still listed `gift()` as committed, with `gold: 10 → 1010`. `reprise bisect --thorough` then blamed it for a hero's riches, showed rows that never existed, and advised a restore to before it.
@@ -12,6 +12,8 @@ The real culprit came later, and `sql --at` that position showed 10 gold. That w
 If that fails, the game is dropped and the transcript is not. `bisect` redoes those changes on the old tables, by the new schema's numbers, so with other tables or columns it may also fail or write to another table.
 `replay --module` reads the same transcript. The change feed does not.
 
-**No fix was tried.** Mark that transaction as failed, and take away its changes, events and requests.
+**Fix.** That transaction is marked as failed, with the check's reason, and loses its changes, events and requests. The transcript is no part of the state, so old logs are read rightly too.
 
-**Test.** `modules-6/b9801_upgrade_that_never_was.py` is expected to show it.
+**Test.** `the_upgrade_reducer_of_a_publish_that_a_role_then_stops_has_failed_in_the_history`, in `world/tests/scenarios/roles.rs`.
+
+**Cost.** None.

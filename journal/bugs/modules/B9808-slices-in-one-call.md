@@ -1,6 +1,6 @@
 # B9808. A job that takes several slices in one call ends twice, and visits its last rows twice
 
-**Open.** **Found by** the outside check of Rust modules at 2f4e801e.
+**Found by** the outside check of Rust modules at 2f4e801e.
 
 **How it showed.** A payday that fires once took slices of 100 for as long as `budget_left()` allowed, reading its row again after each. The sweep said twice that it had ended, and 50 of 2,050 purses were paid twice, in 3 runs of 3.
 In the control it takes one slice in each call.
@@ -11,6 +11,8 @@ In the control it takes one slice in each call.
 So the row that the slice before it stored in the same call stays, and fires again with the earlier cursor.
 TypeScript's `sweep` (`sdk/typescript-module/src/jobs.ts`) has the same rule. It updates its argument, so a plain `while` loop would do this there. That was not run.
 
-**No fix was tried.** When the last slice finds the job's row stored with the cursor that it began from, delete the row.
+**Fix.** In both SDKs, a last slice deletes the job's row if that is stored with the cursor that the slice began from. A row that the reducer has set for a new sweep has another cursor, and stays. A module gets the fix when it is built again.
 
-**Test.** `modules-6/b9808_slices_in_one_call.py` is expected to show it.
+**Test.** `a_job_that_takes_several_slices_in_one_call_visits_each_row_once` in `world/tests/scenarios/payroll.rs`, and its namesake in the TypeScript SDK's `jobs.test.ts`.
+
+**Cost.** One more read at the end of a job, and a copy of the cursor in each slice.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reprise_types::{Blob, Data, Field, Malformed, Reader, Timestamp, Type, cursor, row};
 
-use crate::{Result, Row, Timer, Tx};
+use crate::{Result, Row, Table, Timer, Tx};
 
 /// Keeps the next slice out of the tick that ran this one.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -68,7 +68,8 @@ impl Tx {
         mut visit: impl FnMut(&mut Self, &mut J, R) -> Result,
     ) -> Result<Option<J>> {
         assert!(slice_rows > 0, "a sweep must visit some rows in each slice");
-        let Cursor(Blob(mut reached)) = std::mem::take(job.progress().0);
+        let began = std::mem::take(job.progress().0);
+        let Cursor(Blob(mut reached)) = began.clone();
         if let Some((key, _)) = cursor::split(&reached) {
             reached.truncate(key.len());
         }
@@ -108,6 +109,11 @@ impl Tx {
         }
         if !has_ended || repeating.is_some() {
             self.table().upsert(&job)?;
+        } else if began != Cursor::default()
+            && (self.stored_row(&job)).is_some_and(|mut it| *it.progress().0 == began)
+        {
+            // An earlier slice of this call has stored the job, which would visit these rows again.
+            Table::<J>::delete_packed(&key_of(&job));
         }
         Ok(has_ended.then_some(job))
     }
@@ -127,9 +133,7 @@ impl Tx {
     }
 
     fn stored_row<J: Job>(&self, job: &J) -> Option<J> {
-        let mut key = Vec::new();
-        job.pack_key(&mut key);
-        let bound = Bound::Included(key);
+        let bound = Bound::Included(key_of(job));
         self.table().by_key().between(bound.clone(), bound).first()
     }
 
@@ -141,6 +145,12 @@ impl Tx {
         let rows = self.table().by_key().between(lower, Bound::Unbounded);
         rows.first()
     }
+}
+
+fn key_of(job: &impl Job) -> Vec<u8> {
+    let mut key = Vec::new();
+    job.pack_key(&mut key);
+    key
 }
 
 /// A job that repeats, packed as it was when it fired, and when it was given to a sweep.

@@ -57,11 +57,15 @@ impl<R: Row> Table<R> {
 
     /// Removes the row with this primary key, and says whether there was one.
     pub fn delete(&self, key: impl Key<R::Key>) -> bool {
-        let key = key::packed(key);
-        let was_there = host::delete(R::declaration(), &key);
+        Self::delete_packed(&key::packed(key))
+    }
+
+    #[inline]
+    pub(crate) fn delete_packed(key: &[u8]) -> bool {
+        let was_there = host::delete(R::declaration(), key);
         if was_there {
             writes::note(R::declaration(), Kind::Delete, |out| {
-                out.extend_from_slice(&key)
+                out.extend_from_slice(key)
             });
         }
         was_there

@@ -38,7 +38,8 @@ export function sweep(
   }
   if (!(sliceRows >= 1)) throw new RangeError("a sweep must visit some rows in each slice");
 
-  let reached = keyIn(job[cursorColumn] as Uint8Array);
+  const began = job[cursorColumn] as Uint8Array;
+  let reached = keyIn(began);
   // Slices overwrite the due time, so the cursor carries the one that the first slice found.
   let nextSweep: Timestamp | undefined;
   const fired = firing?.table === this.declaration ? firing.columns : undefined;
@@ -70,6 +71,9 @@ export function sweep(
   job[cursorColumn] = hasEnded ? new Uint8Array() : cursorAt(reached, over.declaration.name);
   job[dueColumn] = hasEnded ? (nextSweep ?? job[dueColumn]) : (engine.tx as Tx).time + PAUSE_US;
   if (fired ? stored : !hasEnded) this.upsert(job);
+  // An earlier slice of this call may have stored the job, which would visit these rows again.
+  else if (began.length > 0 && `${storedRow(this, job)?.[cursorColumn]}` === `${began}`)
+    this.delete(...keyOf(this, job));
   return hasEnded;
 }
 
@@ -91,8 +95,11 @@ function packColumns({ parts, names }: Type, job: Job): string[] {
 }
 
 function storedRow(jobs: Jobs, job: Job): Job | undefined {
-  const { row, indexes } = jobs.declaration;
-  return jobs.get(...(indexes[0]?.columns.map((place) => job[row.names[place] ?? ""]) ?? []));
+  return jobs.get(...keyOf(jobs, job));
+}
+
+function keyOf({ declaration: { row, indexes } }: Jobs, job: Job): unknown[] {
+  return indexes[0]?.columns.map((place) => job[row.names[place] ?? ""]) ?? [];
 }
 
 function noteNextSweep(key: string, due: Timestamp): string {

@@ -483,3 +483,29 @@ fn a_backend_whose_token_is_replaced_is_told_to_open_a_new_session() {
     assert_eq!(refusal(Revision::NEWEST, player, new), ErrorCode::Forbidden);
     assert_eq!(refusal(Revision(6), old, new), ErrorCode::Forbidden);
 }
+
+#[test]
+fn a_job_that_takes_several_slices_in_one_call_visits_each_row_once() {
+    let mut stage = payroll();
+    let schema = stage.world.tables().schema().clone();
+    // Its last call then takes two slices with a row, and the one that finds no more.
+    let payday = (3_u8, START, Blob(Vec::new()));
+    value(
+        stage.ask(Action::Import(Import {
+            table: "payday".into(),
+            columns: schema
+                .table(schema.table_id("payday").unwrap())
+                .columns
+                .clone(),
+            rows: vec![payday.to_packed().into()],
+            is_whole: false,
+        })),
+    );
+
+    while stage.world.next_due().is_some() {
+        stage.wait(MILLISECOND);
+    }
+
+    let paid = Vec::from_iter((0..PURSES).map(|id| (id, 20)));
+    assert_eq!(rows::<(u32, u32)>(&stage, "purse"), paid);
+}

@@ -56,6 +56,16 @@ test("a job that has ended starts from the first row if it is set again", async 
   assert.deepEqual([await gold(world), await world.rows(paydays)], [[2, 2, 2, 2, 2], []]);
 });
 
+test("a job that takes several slices in one call visits each row once", async () => {
+  const pay = "(it) => purses.update({ ...it, gold: it.gold + 1 })";
+  const before = `if (paydays.sweep(job, purses, 2, ${pay})) return;`;
+  const world = await start("null", 9, "", { before });
+
+  await world.wait(seconds(1));
+
+  assert.deepEqual([await gold(world), await world.rows(paydays)], [[1, 1, 1, 1, 1], []]);
+});
+
 test("a job cannot sweep a range of an index", async () => {
   const world = await start("null", 9, "paydays.sweep(job, purses.by.key.equal(2), 9, () => {});");
 

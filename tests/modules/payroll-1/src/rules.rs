@@ -108,12 +108,18 @@ pub fn begin_payday(tx: &mut Tx) -> Result {
     Ok(tx.payday().upsert(&Payday { id: 0, due, cursor })?)
 }
 
+/// It takes as many more slices in each call as its id says.
 #[reducer(background)]
 pub fn pay_everyone(tx: &mut Tx, payday: Payday) -> Result {
-    tx.sweep(payday, 1, |tx, _, mut purse: Purse| {
-        purse.gold += 10;
-        Ok(tx.purse().update(&purse)?)
-    })?;
+    let (id, mut next) = (payday.id, Some(payday));
+    for _ in 0..=id {
+        let Some(payday) = next else { break };
+        let ended = tx.sweep(payday, 1, |tx, _, mut purse: Purse| {
+            purse.gold += 10;
+            Ok(tx.purse().update(&purse)?)
+        })?;
+        next = tx.payday().get(id).filter(|_| ended.is_none());
+    }
     Ok(())
 }
 
