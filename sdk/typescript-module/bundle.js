@@ -7,6 +7,7 @@
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join, resolve } from "node:path";
+import { PRINTING } from "./literals.js";
 import { prune, refuse } from "./prune.js";
 
 /** @typedef {{ line: number, column: number, file: string, sourceLine: number }} Mapping */
@@ -210,15 +211,10 @@ import { ${imported.join()} } from "./src/index.ts";
 import { startPredicting } from "@reprise/module/start";
 startPredicting({ ${named.join()} });`;
 
-  // Without template literals, only a statement at the top level can begin a line.
-  const plain = {
-    supported: { "template-literal": false },
-    legalComments: /** @type {const} */ ("none"),
-  };
   const options = scriptOptions(entry);
   const { outputFiles: [whole] = [] } = await bundle({
     ...options,
-    ...plain,
+    ...PRINTING,
     // A direct `eval` could name anything, so with one in any package, esbuild would keep the whole project.
     define: { ...options.define, eval: "globalThis.eval" },
     format: "esm",

@@ -1,32 +1,53 @@
 // Takes the properties that nothing reads out of the objects that a bundle declares.
 //
 // esbuild is the only parser that a project has. It prints each part of a literal on a line of its own once the first
-// is, and its `define` finds the uses of a name, whatever texts and other scopes have the same word.
+// is, and its `define` finds the uses of a name, whatever texts, comments and other scopes have the same word.
 
 /** @typedef {typeof import("esbuild")} Esbuild */
-/** @typedef {{ isWhole: boolean, properties: Map<string, Reads> }} Reads What is read of a value. */
+/** @typedef {{ isWhole: boolean, isCalled: boolean, properties: Map<string, Reads> }} Reads What is read of a value. */
+
+/**
+ * @typedef {object} Surroundings
+ * @property {Esbuild} esbuild
+ * @property {(name: string) => boolean} ignoresThis Whether that names a function which has no `this`.
+ * @property {(value: string) => boolean} hasEffect Whether working it out may change what clients have.
+ */
 
 const WORD = String.raw`[\p{ID_Continue}$]+`;
-const STEP = String.raw`\??\.(${WORD})|(?:\?\.)?\["([^"\\]*)"\]`;
+const CONSTANT = String.raw`(?:"[^"\\]*"|\d[\d.e]*)`;
+const STEP = new RegExp(String.raw`\??\.${WORD}|(?:\?\.)?\[${CONSTANT}\]`, "gu");
+/** A marked variable, with any pattern that takes it, the steps into it, and what follows those. */
+const USE = new RegExp(
+  String.raw`(?:(\{[^{}]*\}) = )?object\$(\d+)\$((?:${STEP.source})*)([,;(]|\?\.\()?`,
+  "gu",
+);
 const KEY = new RegExp(
-  String.raw`^(?:(?:[gs]et|async) )?\*?(?:(${WORD})|"([^"\\]*)")(: |\(|$)`,
+  String.raw`^([gs]et )?(?:async )?\*?(${CONSTANT}|\[${CONSTANT}\]|${WORD})(: |\(|$)`,
   "u",
 );
-const ENTRY = new RegExp(`^(?:(${WORD}): )?(${WORD})$`, "u");
-const TEXT = /"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'/g;
+const ENTRY = new RegExp(String.raw`^(?:(?!\d)(${WORD}): )?(${WORD})$`, "u");
+const FUNCTION = /^(?:async )?(?:function\b|\([^()]*\) => )/;
+
 /** Without template literals, only a statement or a part of a literal can begin a line. */
-const PRINTING = /** @type {const} */ ({
+export const PRINTING = /** @type {const} */ ({
   charset: "utf8",
+  legalComments: "none",
   supported: { "template-literal": false },
 });
 
+/** @type {(esbuild: Esbuild, code: string) => string} */
+function withoutComments(esbuild, code) {
+  return esbuild.transformSync(code, { ...PRINTING, minifyWhitespace: true }).code;
+}
+
 /**
- * The properties or the items of a value, if it is a literal of an object or an array.
+ * The properties or the items of a value, without comments, if it is a literal of an object or an array.
  * @type {(esbuild: Esbuild, value: string) => string[] | undefined}
  */
 export function partsOf(esbuild, value) {
   if (!/^[[{]/.test(value)) return undefined;
-  const printed = esbuild.transformSync(`x = ${value[0]}\n${value.slice(1)};`, PRINTING).code;
+  const bare = withoutComments(esbuild, `x = ${value};`);
+  const printed = esbuild.transformSync(bare.replace(/^x=./, "$&\n"), PRINTING).code;
   const body = /^x = [[{]((?:\n {2}.*)*)\n[\]}];\n$/.exec(printed)?.[1];
   const parts = body?.split(/\n {2}(?=[^\s)\]}])/).slice(1);
   return parts?.map((it) => it.replace(/,$/, ""));
@@ -51,33 +72,33 @@ export function entriesOf(pattern) {
  */
 export function readsOf(esbuild, code, variables) {
   const marks = new Map(variables.map((name, place) => [name, `object$${place}$`]));
-  const unbound = code.replace(/^var (\S+) =/gm, (all, name) =>
-    marks.has(name) ? "unused =" : all,
-  );
-  const define = Object.fromEntries(marks);
-  const marked = esbuild.transformSync(unbound, { ...PRINTING, define, minifySyntax: true }).code;
+  const unbound = code.replace(/^var (\S+) =/gm, (all, it) => (marks.has(it) ? "unused =" : all));
+  const options = { ...PRINTING, define: Object.fromEntries(marks), minifySyntax: true };
+  const marked = esbuild.transformSync(withoutComments(esbuild, unbound), options).code;
 
   const reads = variables.map(nothing);
-  const use = String.raw`(?:(\{[^{}]*\}) = )?object\$(\d+)\$((?:${STEP})*)([,;])?`;
-  for (const found of marked.matchAll(new RegExp(use, "gu"))) {
-    const [, pattern, place, path = ""] = found;
-    const steps = [...path.matchAll(new RegExp(STEP, "gu"))].map((it) => it[1] ?? it[2] ?? "");
-    const value = steps.reduce(within, reads[Number(place)] ?? nothing());
-    const entries = pattern && found.at(-1) && entriesOf(pattern);
-    for (const it of entries ? entries.map(([key]) => within(value, key)) : [value])
-      it.isWhole = true;
-  }
-  // A default in a pattern that was not understood is a use too.
-  for (const [, pattern = ""] of marked.matchAll(/(\{[^{}]*\}) = object\$/g)) {
-    for (const [, place] of pattern.matchAll(/object\$(\d+)\$/g))
-      (reads[Number(place)] ?? nothing()).isWhole = true;
+  const readsAt = (/** @type {string | undefined} */ place) => reads[Number(place)] ?? nothing();
+  for (const [, pattern = "", place, path = "", next = ""] of marked.matchAll(USE)) {
+    const steps = (path.match(STEP) ?? []).map((it) => keyOf(it.replace(/^\??\./, "")));
+    const value = steps.reduce(within, readsAt(place));
+    const entries = pattern && /[,;]/.test(next) ? entriesOf(pattern) : undefined;
+    for (const it of entries?.map(([key]) => within(value, key)) ?? [value]) it.isWhole = true;
+    value.isCalled ||= next.endsWith("(");
+    // A pattern's defaults may use other variables.
+    for (const [, other] of pattern.matchAll(/object\$(\d+)\$/g)) readsAt(other).isWhole = true;
   }
   return new Map(variables.map((name, place) => [name, reads[place] ?? nothing()]));
 }
 
+/** @type {(written: string) => string} */
+function keyOf(written) {
+  const key = written.replace(/^\[(.*)\]$/, "$1");
+  return key.startsWith('"') ? key.slice(1, -1) : /^\d/.test(key) ? `${Number(key)}` : key;
+}
+
 /** @type {() => Reads} */
 function nothing() {
-  return { isWhole: false, properties: new Map() };
+  return { isWhole: false, isCalled: false, properties: new Map() };
 }
 
 /** @type {(reads: Reads, key: string) => Reads} */
@@ -87,42 +108,75 @@ function within({ properties }, key) {
   return reads;
 }
 
-/**
- * The words of some code, without those of its texts.
- * @type {(code: string) => string[]}
- */
-export function wordsOf(code) {
-  return code.replace(TEXT, "").match(new RegExp(WORD, "gu")) ?? [];
+/** @type {(esbuild: Esbuild, code: string) => boolean} */
+export function hasThis(esbuild, code) {
+  const marked = code.replace(/\b(?:this\b|super(?=[.[]))/g, "this$");
+  const define = { this$: "owner$" };
+  return marked !== code && esbuild.transformSync(marked, { define }).code.includes("owner$");
 }
 
 /**
- * A value without the properties that are not read. `seesOwner` says whether a word may reach the object that has it,
- * as `this` does.
- * @type {(esbuild: Esbuild, value: string, reads: Reads, seesOwner: (word: string) => boolean) => string}
+ * A value without the properties that are not read.
+ * @type {(value: string, reads: Reads, around: Surroundings) => string}
  */
-export function trimmed(esbuild, value, reads, seesOwner) {
+export function trimmed(value, reads, around) {
   const frozen = /^Object\.freeze\((\{.*\})\)$/s.exec(value)?.[1];
-  const literal = frozen ?? value;
-  const callsInherited = [...reads.properties.keys()].some((it) => it in Object.prototype);
-  if (reads.isWhole || callsInherited || !literal.startsWith("{")) return value;
-  const properties =
-    frozen && !isExpression(esbuild, frozen) ? undefined : partsOf(esbuild, literal);
+  const literal = frozen && isExpression(around.esbuild, frozen) ? frozen : value;
+  const texts = reads.isWhole || !literal.startsWith("{") ? [] : partsOf(around.esbuild, literal);
+  const properties = (texts ?? []).map(propertyOf);
+  if (isReachedWhole(properties, reads, around)) return value;
 
-  const kept = properties?.flatMap((text) => {
-    const [head = "", word, quoted, after] = KEY.exec(text) ?? [];
-    const key = word ?? quoted;
-    // A spread, a computed key and a prototype may bring any property.
-    if (key === undefined || key === "__proto__" || /^\d/.test(key)) return [text];
+  const kept = properties.flatMap(({ text, key, head, value }) => {
+    // A spread or a computed key may bring any property.
+    if (key === undefined) return [text];
     const inner = reads.properties.get(key);
-    if (!inner) return [];
-    return [
-      after === ": " ? head + trimmed(esbuild, text.slice(head.length), inner, seesOwner) : text,
-    ];
+    if (value === undefined || FUNCTION.test(value)) return inner ? [text] : [];
+    return inner || around.hasEffect(value)
+      ? [head + trimmed(value, inner ?? nothing(), around)]
+      : [];
   });
-  if (!kept || kept.join() === properties?.join() || wordsOf(kept.join("\n")).some(seesOwner))
-    return value;
+  if (kept.join() === properties.map((it) => it.text).join()) return value;
   const object = `{\n  ${kept.join(",\n  ")}\n}`;
-  return frozen ? `Object.freeze(${object})` : object;
+  return literal === frozen ? `Object.freeze(${object})` : object;
+}
+
+/**
+ * @typedef {object} Property
+ * @property {string} text
+ * @property {string | undefined} key It has none if it is a spread, or its key is computed.
+ * @property {string} head What comes before its value.
+ * @property {string | undefined} value A method and an accessor have none.
+ * @property {boolean} isAccessor
+ */
+
+/** @type {(text: string) => Property} */
+function propertyOf(text) {
+  const [head = "", accessor, written, after] = KEY.exec(text) ?? [];
+  const parts = { text, key: written && keyOf(written), isAccessor: accessor !== undefined };
+  if (after === "") return { ...parts, head: "", value: text };
+  return { ...parts, head, value: after === ": " ? text.slice(head.length) : undefined };
+}
+
+/**
+ * Whether what is read may get at the rest by `this`, as a method can that comes from anywhere else.
+ * @type {(properties: Property[], reads: Reads, around: Surroundings) => boolean}
+ */
+function isReachedWhole(properties, reads, { esbuild, ignoresThis }) {
+  const isAlone = (/** @type {Property} */ { text, value }) =>
+    value === undefined || FUNCTION.test(value)
+      ? !hasThis(esbuild, `x = {${text}}`)
+      : ignoresThis(value);
+  const unknown = properties.filter((it) => it.key === undefined);
+  const reaches = (/** @type {[string, Reads]} */ [key, { isCalled }]) => {
+    const named = properties.filter((it) => it.key === key);
+    if (isCalled && (named.length === 0 || unknown.length > 0)) return true;
+    return !named.filter((it) => isCalled || it.isAccessor).every(isAlone);
+  };
+  return (
+    properties.some((it) => it.key === "__proto__") ||
+    unknown.some((it) => it.text.startsWith("get ")) ||
+    [...reads.properties].some(reaches)
+  );
 }
 
 /** @type {(esbuild: Esbuild, text: string) => boolean} */

@@ -5,14 +5,16 @@
 // are dropped, and esbuild then removes what is not used. It keeps or drops a declaration whole, so those that hold
 // several things are first divided, and objects lose the properties that are not read.
 
-import { entriesOf, partsOf, readsOf, trimmed, wordsOf } from "./literals.js";
+import { entriesOf, hasThis, PRINTING, partsOf, readsOf, trimmed } from "./literals.js";
 
 /** @typedef {{ file: string, text: string, declares: string | undefined }} Statement */
+/** @typedef {(text: string) => boolean} Test */
 
 const NAME = /[\p{ID_Continue}$]+/gu;
 const DECLARATION = /^(?:var|let|const|class|(?:async )?function\*?) ([^\s(;]+)/;
 const FUNCTION = /^(?:function|\S+ \S+ = (?:\(.*\) =>|function))/;
 const OBJECT = /^(?:var|let|const) [^\s[{]+ = (?:Object\.freeze\()?\{/;
+const CALL = /(?<![\w$.])([\p{ID_Continue}$]+)(?:\.[\w$]+)*\(/gu;
 const MUTATORS = "set|add|delete|clear|push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin";
 
 /**
@@ -20,13 +22,22 @@ const MUTATORS = "set|add|delete|clear|push|pop|shift|unshift|splice|sort|revers
  * @type {(esbuild: typeof import("esbuild"), bundle: string, isOwn: (file: string) => boolean) => string}
  */
 export function prune(esbuild, bundle, isOwn) {
-  const statements = statementsOf(bundle).flatMap((it, place) =>
-    isOwn(it.file) ? divided(esbuild, it, place) : [it],
+  const written = statementsOf(bundle);
+  const hasAnyEffect = effectsOn(
+    written.filter((it) => isOwn(it.file)),
+    () => true,
+  );
+  const statements = written.flatMap((it, place) =>
+    isOwn(it.file) ? divided(esbuild, it, place, hasAnyEffect) : [it],
   );
   const own = statements.filter((it) => isOwn(it.file));
   const shake = (/** @type {Statement[]} */ all) => {
     const marked = all.map((it, place) => (isOwn(it.file) ? withoutEffects(it, place) : it.text));
-    return esbuild.transformSync(marked.join("\n"), { format: "esm", treeShaking: true }).code;
+    return esbuild.transformSync(marked.join("\n"), {
+      ...PRINTING,
+      format: "esm",
+      treeShaking: true,
+    }).code;
   };
   // With nothing to use it, all of the project must go. What stayed would reach clients whatever they predict.
   const [stray] = shake(own).trim().split("\n");
@@ -40,7 +51,7 @@ export function prune(esbuild, bundle, isOwn) {
   const variables = own.flatMap(variablesOf).filter((it) => kept.has(it));
   for (const statement of own) {
     checkUnneeded(statement, variables, own);
-    checkAllNeeded(statement, kept);
+    checkAllNeeded(statement, kept, hasAnyEffect);
   }
   return esbuild.transformSync(shaken, { format: "iife", target: "es2022", minify: true }).code;
 }
@@ -52,9 +63,9 @@ function declaredIn(code) {
 
 /**
  * A statement for each name of a plain pattern. Any other statement stays as it is.
- * @type {(esbuild: typeof import("esbuild"), statement: Statement, place: number) => Statement[]}
+ * @type {(esbuild: typeof import("esbuild"), statement: Statement, place: number, hasEffect: Test) => Statement[]}
  */
-function divided(esbuild, statement, place) {
+function divided(esbuild, statement, place, hasEffect) {
   const [pattern = "", value = ""] = assignmentOf(statement) ?? [];
   const entries = /^[[{]/.test(pattern) ? entriesOf(pattern) : undefined;
   if (!entries) return [statement];
@@ -64,15 +75,13 @@ function divided(esbuild, statement, place) {
     declares: name,
   });
   if (pattern.startsWith("[")) {
-    const items = value.startsWith("[") ? partsOf(esbuild, value) : undefined;
+    const items = value.startsWith("[") && !hasEffect(value) ? partsOf(esbuild, value) : undefined;
     if (!items || items.some((it) => /^(?:\.\.\.|$)/.test(it))) return [statement];
     return entries.map(([, name], at) => declare(name, items[at] ?? "void 0"));
   }
-  const isPath = /^[\w$.]+$/.test(value);
+  const isPath = /^[\p{ID_Continue}$.]+$/u.test(value);
   const whole = isPath ? value : `whole$${place}`;
-  const parts = entries.map(([key, name]) =>
-    declare(name, `${whole}${/^\d/.test(key) ? `[${key}]` : `.${key}`}`),
-  );
+  const parts = entries.map(([key, name]) => declare(name, `${whole}.${key}`));
   return isPath ? parts : [declare(whole, value), ...parts];
 }
 
@@ -84,15 +93,15 @@ function trimObjects(esbuild, code, own) {
   const kept = declaredIn(code);
   const objects = own.filter((it) => kept.has(it.declares) && OBJECT.test(it.text));
   const reads = readsOf(esbuild, code, objects.flatMap(variablesOf));
-  const methods = own.filter((it) => FUNCTION.test(it.text) && wordsOf(it.text).includes("this"));
-  const seesOwner = (/** @type {string} */ word) =>
-    word === "this" || methods.some((it) => it.declares === word);
+  const ignoresThis = (/** @type {string} */ name) =>
+    own.some((it) => it.declares === name && FUNCTION.test(it.text) && !hasThis(esbuild, it.text));
+  const around = { esbuild, ignoresThis, hasEffect: effectsOn(own, (it) => kept.has(it)) };
 
   let hasTrimmed = false;
   for (const statement of objects) {
     const [name = "", value = ""] = assignmentOf(statement) ?? [];
     const read = reads.get(name);
-    const rest = read ? trimmed(esbuild, value, read, seesOwner) : value;
+    const rest = read ? trimmed(value, read, around) : value;
     if (rest === value) continue;
     [statement.text, hasTrimmed] = [`var ${name} = ${rest};`, true];
   }
@@ -101,9 +110,9 @@ function trimObjects(esbuild, code, own) {
 
 /**
  * Ends the build if clients would get a statement that cannot be divided for the sake of a part of it.
- * @type {(statement: Statement, kept: Set<string | undefined>) => void}
+ * @type {(statement: Statement, kept: Set<string | undefined>, hasEffect: Test) => void}
  */
-function checkAllNeeded(statement, kept) {
+function checkAllNeeded(statement, kept, hasEffect) {
   const [names, value = ""] = [variablesOf(statement), assignmentOf(statement)?.[1]];
   if (!names.some((it) => kept.has(it))) return;
   if (/^__(?:commonJS|esm)\(/.test(value)) {
@@ -112,9 +121,11 @@ function checkAllNeeded(statement, kept) {
         "A predicted reducer may use only files with `export`, and JSON, by way of `import`.",
     );
   }
-  // All that goes into a call is used.
-  const unused = value.endsWith(")") ? undefined : names.find((it) => !kept.has(it));
-  if (unused !== undefined && value !== "") {
+  // All that goes into a call is used, and so is all of an array that has a name.
+  const isWhole =
+    /^$|\)$/.test(value) || (/^\S+ \[/.test(statement.text) && !value.startsWith("["));
+  const unused = names.find((it) => !kept.has(it));
+  if (unused !== undefined && !isWhole && !hasEffect(value)) {
     refuse(
       `${statement.file}: players would get \`${unused}\`, which no predicted reducer uses. Declare it in a ` +
         "statement of its own.",
@@ -172,13 +183,8 @@ function withoutEffects(statement, place) {
  */
 function checkUnneeded(statement, variables, all) {
   if (statement.declares) return;
-  const reached = new Set([statement]);
-  for (const { text } of reached) {
+  for (const text of reachedFrom(statement.text, all)) {
     const names = new Set(text.match(NAME));
-    const isCalled = (/** @type {Statement} */ it) =>
-      it.declares && names.has(it.declares) && FUNCTION.test(it.text);
-    for (const callee of all.filter(isCalled)) reached.add(callee);
-
     const changed = variables.find((name) => names.has(name) && changes(text, name));
     if (changed === undefined) continue;
     const [line] = statement.text.split("\n");
@@ -189,11 +195,47 @@ function checkUnneeded(statement, variables, all) {
   }
 }
 
+/**
+ * Some code, and the text of each function that it names, however indirectly.
+ * @type {(code: string, all: Statement[]) => Set<string>}
+ */
+function reachedFrom(code, all) {
+  const reached = new Set([code]);
+  for (const text of reached) {
+    const names = new Set(text.match(NAME));
+    const callees = all.filter((it) => names.has(it.declares ?? "") && FUNCTION.test(it.text));
+    for (const callee of callees) reached.add(callee.text);
+  }
+  return reached;
+}
+
+/**
+ * Tests whether working a value out may change one of the variables that matter. It may by calling one that a call has
+ * made, as a generator of random numbers is.
+ * @type {(own: Statement[], matters: Test) => Test}
+ */
+function effectsOn(own, matters) {
+  const variables = own.flatMap(variablesOf).filter(matters);
+  const made = new Set(
+    own
+      .filter((it) => it.text.endsWith(");") && !FUNCTION.test(it.text) && !OBJECT.test(it.text))
+      .flatMap(variablesOf),
+  );
+  const affects = (/** @type {string} */ text) => {
+    const names = new Set(text.match(NAME));
+    const called = new Set(Array.from(text.matchAll(CALL), (it) => it[1]));
+    return variables.some(
+      (it) => names.has(it) && (changes(text, it) || (made.has(it) && called.has(it))),
+    );
+  };
+  return (value) => /[(=]|\+\+|--/.test(value) && [...reachedFrom(value, own)].some(affects);
+}
+
 /** @type {(text: string, variable: string) => boolean} */
 function changes(text, variable) {
   const name = variable.replaceAll("$", "\\$");
   const path = `(?<![\\w$.])${name}(?:\\.[\\w$]+|\\[.*?\\])*`;
-  const assigned = `${path}(?: (?:[-+*/%&|^?]*|<<|>>>?)= |\\+\\+|--|\\.(?:${MUTATORS})\\()`;
+  const assigned = `${path}(?: (?:[-+*/%&|^?]*|<<|>>>?)= |\\+\\+|--|\\.(?:${MUTATORS})\\()|(?:\\+\\+|--)${path}`;
   return new RegExp(`${assigned}|(?:assign|defineProperty|__export)\\(${name},`).test(text);
 }
 

@@ -139,13 +139,27 @@ fn a_secret_is_left_out_although_it_shares_a_file_an_object_or_a_statement_with_
     let local = format!("{json} function speed() {{ const {{ speed }} = balance; return speed; }}");
     let chained = r#"const code = () => "SECRET"; const words = { a: "PUBLIC", b: "SECRET" };
         const rules = Object.freeze({ speed() { return words.a + ", by the rules"; }, code, b: words.b });"#;
+    let commented = r#"const größe = {
+        /** The hero's. */
+        inner: { word: "PUBLIC", say() { return this.word; } },
+        // Never show this to players.
+        code: "SECRET",
+    };"#;
     for (head, reads) in [
         (json, ["balance.speed", "balance.code"]),
         (json, ["balance.boss.速さ", r#"balance.boss["weak spot"]"#]),
         (&unpacked, ["speed", "CODE"]),
         (&local, ["speed()", "balance.code"]),
         (chained, ["rules.speed()", "rules.code() + rules.b"]),
-        (r#"const [a, b] = ["PUBLIC", "SECRET"];"#, ["a", "b"]),
+        (
+            r#"const [a, b] = [/* a */ "PUBLIC", /* b */ "SECRET"];"#,
+            ["a", "b"],
+        ),
+        (commented, ["größe.inner.say()", "größe.code"]),
+        (
+            r#"enum K { A, B } const by = { [K.A]: "PUBLIC", [K.B]: "SECRET" };"#,
+            ["by[K.A]", "by[K.B]"],
+        ),
         (
             r#"const { a, b } = { a: "PUBLIC", b: "SECRET" };"#,
             ["a", "b"],
@@ -164,12 +178,19 @@ fn a_property_stays_if_a_prediction_can_reach_it_in_any_way() {
         const key = "word", base = { word: "PUBLIC-1" }, held = { word: "PUBLIC-2", say() { return this.word; } };
         const lent = { word: "PUBLIC-3", loud }, keyed = { word: "PUBLIC-4" }, spread = { ...base, other: 1 };
         const fallback = { word: "PUBLIC-5" }, empty = { other: 1 };
-        function defaulted() { const { word = fallback.word } = empty; return word; }"#;
-    let public = "spread.word + held.say() + lent.loud() + keyed[key.trim()] + defaulted()";
+        function defaulted() { const { word = fallback.word } = empty; return word; }
+        const tool = { say() { return this.word; } }, borrowed = { word: "PUBLIC-6", say: tool.say };
+        const derived = { ...tool, word: "PUBLIC-7" };
+        const got = { word: "PUBLIC-8", get said() { return /"/.source + this.word + '"'; } };
+        const all: string[] = [], item = (word: string) => all.push(word);
+        const items = { first: item("PUBLIC-9"), last: item("") }, [one, two] = [item("PUBLIC-10"), item("")];
+        const size = ["PUBLIC-11", ""], [width, height] = size;"#;
+    let public = "spread.word + held.say() + lent.loud() + keyed[key.trim()] + defaulted() + borrowed.say() \
+        + derived.say() + got.said + items.last + two + width";
 
-    let predicted = predicted_with(head, [public, "''"]).unwrap();
+    let predicted = predicted_with(head, [public, "one + height"]).unwrap();
 
-    for number in 1..=5 {
+    for number in 1..=11 {
         assert!(predicted.contains(&format!("PUBLIC-{number}")), "{number}");
     }
 }
