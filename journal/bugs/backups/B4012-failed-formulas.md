@@ -10,6 +10,8 @@
 
 **Other languages (K8-5).** Their errors were still stored as text. Now that an export marks all text, an unmarked cell of that form is refused: `#`, capitals, and a closing `!` or `?` or a slash, as in `#¡VALOR!` and `#Н/Д`. A player's `#WIN!` in a typed file needs an apostrophe.
 
+That first refused such text in an earlier release's export too, where no apostrophe is removed from it, so following the advice stored one (B9906, from the outside check of the fixes). Those rows are now read as before. Errors with no such sign, as `#YOK`, are still taken as text.
+
 **Test.** `text_that_a_spreadsheet_has_spoiled_is_refused` in `cli/src/tables/reader.rs`. It was seen to fail.
 
 **Cost.** An earlier export in which a cell is exactly such an error now needs an apostrophe there, as the message says.

@@ -10,4 +10,5 @@
 
 **Tests.** `so_is_one_whose_table_had_lost_another_column_before_the_conversion` in `world/tests/scenarios/names.rs`, and `a_conversion_after_another_column_was_dropped` in `conformance/readings.rs`.
 
-**Cost.** As for [B8701](B8701-conversion-is-forgotten.md).
+**Cost.** As for [B8701](B8701-conversion-is-forgotten.md). And if an earlier form has a column that was narrowed and has grown since, its function also closes the clients from between those two, which could have played on (B9909, from the outside check of the fixes).
+Leaving that form out would let the clients from before it misread the converted column, so the error is kept.

@@ -10,7 +10,9 @@
 A query sends such an integer as it is, as TypeScript does, since `x > -5` is a fair question of an unsigned column.
 Letting only lossless conversions compile would have been simpler, but every literal `5` is an `int`, so it would have broken nearly every game.
 
-**What it cannot see.** The fields of a struct and the items of a list are assigned by the game itself.
+**What the first fix broke (B9905).** It held a `bool` to 0 and 1, so `keys & SHIFT` was refused whenever the key was down. The outside check of the fixes found that. A `bool` now takes the language's own conversion.
+
+**What it cannot see.** The fields of a struct and the items of a list are assigned by the game itself, before the client sees them (B9907). The language forbids narrowing between braces, though g++ only warns of it.
 
 **Test.** `a_number_that_cpp_would_have_wrapped_is_refused_or_compared_truly`, in `conformance/c_only.rs`.
 

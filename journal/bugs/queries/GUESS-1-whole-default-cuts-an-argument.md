@@ -13,4 +13,6 @@
 **The rest.** For an integer column, `gold = gold * $1` with 0.5 still stored 0. The parameter is still worked out as an integer there, so that whole arguments stay exact, but a driver is told `numeric`. It then sends the fraction, which is refused with the advice to cast it.
 Working it out as a float would have rounded 64-bit ids, and made `gold / $1` need a cast. The test is `a_fraction_in_arithmetic_for_an_integer_is_sent_and_refused`, in `query/tests/stories/meanings.rs`.
 
+The outside check of the fixes found that this missed arithmetic that is only inside a subquery (B9908), which now follows the same rule. In a condition, a parameter is still described as PostgreSQL would describe it.
+
 **What it cost.** A driver that insists on the described type, and is given an integer, needs `$1::bigint`.

@@ -437,6 +437,7 @@ class Player {
             auto rows = settled(world->fetch(pieces.where(condition)));
             found.push_back(rows ? std::to_string(rows.value.size()) : rows.error.code);
         }
+        found.push_back(SampleColumns::class_.eq(negative & 8).sql.text);
         return found;
     }
 

@@ -55,13 +55,15 @@ impl CellReader {
         } else {
             cell
         };
+        // An earlier export left such text unmarked, and has no way to mark it.
+        let marks_errors = self.apostrophes != Some(Apostrophes::RemoveListed);
         let value = match ty {
             Type::Option(inner) if cell.is_empty() || (word.is_empty() && **inner != Type::String) => return Ok(Value::Null),
             Type::Option(inner) => return self.read(cell, inner),
             Type::String if cell != word && self.spaces.is_none() && unmarked(cell) == cell => {
                 return Err(format!("\"{cell:.40}\" has spaces around it; add `--spaces trim` or `--spaces keep`"));
             }
-            Type::String if is_spoiled(cell) || is_formula_error(cell) => {
+            Type::String if is_spoiled(cell) || marks_errors && is_formula_error(cell) => {
                 return Err(format!(
                     "{cell:.40} is what a spreadsheet leaves of a long number or a formula; if it is the text itself, put an apostrophe before it and add `--apostrophes remove`"
                 ));

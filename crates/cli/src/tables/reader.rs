@@ -270,6 +270,7 @@ mod tests {
             let refusal = read(&format!("item_id,name\n1,{cell}"), None).unwrap_err();
             assert!(refusal.to_string().contains("apostrophe"), "{refusal}");
         }
+        read("item_id,name,@marked\n1,#WIN!,yes", None).unwrap();
         for cell in ["#1", "#FF00AA", "#winning!", "#10/0"] {
             read(&format!("item_id,name\n1,{cell}"), None).unwrap();
         }

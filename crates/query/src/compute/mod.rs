@@ -158,8 +158,9 @@ impl<'a> Binder<'a> {
         let bound = self.bound(formula);
         if self.for_float.take().is_some() {
             self.expect_fractions(formula, false);
-        } else if is_integer(column) && formula.iter().any(|it| matches!(it, Piece::Operator(_))) {
-            self.expect_fractions(formula, true);
+        } else if is_integer(column) {
+            let has_arithmetic = formula.iter().any(|it| matches!(it, Piece::Operator(_)));
+            self.expect_fractions(formula, has_arithmetic);
         }
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {

@@ -82,6 +82,7 @@ fn a_fraction_in_arithmetic_for_an_integer_is_sent_and_refused() {
     for change in [
         "gold = gold * $1",
         "gold = gold / $1",
+        "gold = (SELECT gold * $1 FROM t LIMIT 1)",
         "gold = COALESCE($1, 1) + gold",
     ] {
         assert_eq!(parameters(&game, change), [SqlType::Numeric], "{change}");

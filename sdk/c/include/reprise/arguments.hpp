@@ -15,6 +15,8 @@ template <class T> struct IsOptional : std::false_type {};
 template <class T> struct IsOptional<std::optional<T>> : std::true_type {};
 
 template <class T> struct IsNumber : std::is_arithmetic<T> {};
+/// `keys & SHIFT` is meant to be true whenever it is not 0.
+template <> struct IsNumber<bool> : std::false_type {};
 template <class T> struct IsNumber<std::optional<T>> : IsNumber<T> {};
 
 /// Whether `+` gives a number, as it does for an unscoped enum or an `std::atomic<int>`.
@@ -59,7 +61,6 @@ template <class T> struct Given {
 
   private:
     template <class From, class To> void take(const From &given, To &into) {
-        static_assert(!std::is_pointer_v<std::decay_t<From>>, "a pointer is no number");
         if constexpr (std::is_same_v<From, std::nullopt_t>) {
             into = given;
         } else if constexpr (detail::IsOptional<From>::value) {

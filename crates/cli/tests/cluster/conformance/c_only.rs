@@ -48,7 +48,7 @@ fn a_number_that_cpp_would_have_wrapped_is_refused_or_compared_truly() {
     let refusals = "bad_arguments ".repeat(5);
     player.expect(
         "overflow",
-        &format!("ok {refusals}committed missing 2 0 bad_query"),
+        &format!("ok {refusals}committed missing 2 0 bad_query a.\"class\" = true"),
     );
 
     let tags = stage.rows("SELECT tag FROM piece ORDER BY tag");
