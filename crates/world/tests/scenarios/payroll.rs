@@ -488,7 +488,7 @@ fn a_backend_whose_token_is_replaced_is_told_to_open_a_new_session() {
 fn a_job_that_takes_several_slices_in_one_call_visits_each_row_once() {
     let mut stage = payroll();
     let schema = stage.world.tables().schema().clone();
-    // Its last call then takes two slices with a row, and the one that finds no more.
+    // Its last call then takes a slice of four rows, and one that ends after two.
     let payday = (3_u8, START, Blob(Vec::new()));
     value(
         stage.ask(Action::Import(Import {

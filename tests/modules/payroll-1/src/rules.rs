@@ -108,13 +108,13 @@ pub fn begin_payday(tx: &mut Tx) -> Result {
     Ok(tx.payday().upsert(&Payday { id: 0, due, cursor })?)
 }
 
-/// It takes as many more slices in each call as its id says.
+/// Its id says how many more slices it takes in each call, and how many more rows in each slice.
 #[reducer(background)]
 pub fn pay_everyone(tx: &mut Tx, payday: Payday) -> Result {
     let (id, mut next) = (payday.id, Some(payday));
     for _ in 0..=id {
         let Some(payday) = next else { break };
-        let ended = tx.sweep(payday, 1, |tx, _, mut purse: Purse| {
+        let ended = tx.sweep(payday, 1 + usize::from(id), |tx, _, mut purse: Purse| {
             purse.gold += 10;
             Ok(tx.purse().update(&purse)?)
         })?;
