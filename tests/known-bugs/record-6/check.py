@@ -45,6 +45,7 @@ class History:
     def __init__(self, record, blame):
         calls = {int(it[4]): tuple(map(int, it[5:9])) for it in record["lines"] if it[2] == "call"}
         self.states, self.positions, self.zones, self.runs = [[(it, it % 3, 100) for it in range(12)]], [], [None], {}
+        self.was_restored = any(it[2:4] == ["fault", "restore"] for it in record["lines"])
         for n, row in enumerate(record["journal"], 1):
             op, before = row["op"], self.states[-1]
             after = apply(before, *calls[op])
@@ -91,7 +92,8 @@ class Player:
 
     def closed(self, time, code="", message=""):
         self.is_closed = True
-        if code and (self.is_inside or code.lower() != "unavailable"):
+        excuses = ["unavailable"] + ["unknownworld"] * self.history.was_restored
+        if code and (self.is_inside or code.lower().replace("_", "") not in excuses):
             self.blame("closed", code, message)
 
     def lost(self, time, code, message):
@@ -129,7 +131,8 @@ class Player:
             self.blame(f"{outcome} call ran", op, code, message)
         if outcome == "failed" and position and apply(self.history.at(position), *arguments):
             self.blame("failed for nothing", op, message)
-        if outcome == "unknown" and not (timeout or self.is_closing):
+        is_ended = self.history.was_restored and code.lower().replace("_", "") == "sessionexpired"
+        if outcome == "unknown" and not (timeout or self.is_closing or is_ended):
             self.blame("unknown for nothing", op, code, message)
         if outcome == "refused" and code.lower() not in ("unavailable", "overloaded", "throttled") and not (self.is_closing or self.is_closed):
             self.blame("refused", code, message)

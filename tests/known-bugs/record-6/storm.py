@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Plays with every shipped client while nodes fail, and checks the record. It is expected to show no bug.
 
-    storm.py SEED SECONDS [--readers] [--old] [--mixed] [--full] [--control]
+    storm.py SEED SECONDS [--readers] [--old] [--mixed] [--full] [--operator] [--sleepy] [--control]
 
 --readers adds two read copies, of which one is confined. --old runs only the last release, and --mixed restarts each
-node with either. --full adds 750 players and more work than the nodes have time for. --control has no faults.
+node with either. --full adds 750 players and more work than the nodes have time for. --operator also drains
+nodes and restores the world in place. With --sleepy all players leave now and then. --control has no faults.
 $RECORD names a file that keeps the record, for check.py.
 """
 import json
@@ -16,9 +17,13 @@ from puppets import *
 
 isolate()
 SEED, SECONDS = int(WORDS[0]), int(WORDS[1])
-READERS, ALL_OLD, MIXED, FULL = (f"--{it}" in sys.argv for it in ("readers", "old", "mixed", "full"))
+READERS, ALL_OLD, MIXED, FULL, OPERATOR, SLEEPY = (f"--{it}" in sys.argv for it in "readers old mixed full operator sleepy".split())
 KINDS = ["typescript", "rust", "csharp", "cpp"] + ["typescript-old", "csharp-old"] * bool(OLD)
 OPS, DICE = itertools.count(1), random.Random(SEED)
+
+
+def is_night():
+    return SLEEPY and time.monotonic() % 6 > 2
 
 
 class Player:
@@ -50,7 +55,7 @@ class Player:
         self.ask("view", f"SELECT * FROM moved WHERE zone = {self.zone}", *set(DICE.sample(choices, DICE.randint(1, 4))))
 
     def play(self):
-        luck = DICE.random()
+        luck = 0 if is_night() else DICE.random()
         if luck < (0.02 if FULL else 0.004):
             self.is_closed = True
             self.puppet.tell(self.name, "close", "-")
@@ -71,9 +76,10 @@ def confined_reader(rig, name):
              "--peer", f"127.0.0.1:{node.peer}", at=rig.founders)
 
     def start():
-        own, rig.secrets = rig.secrets, secrets
+        own = rig.secrets, rig.flags
+        rig.secrets, rig.flags = secrets, [it for it in rig.flags if not it.startswith("--archive")]
         Node.start(node)
-        rig.secrets = own
+        rig.secrets, rig.flags = own
         return node
     node.start = start
     return node.start()
@@ -88,7 +94,7 @@ def harm(rig, dice, puppets, note):
     """One episode, after which all is mended."""
     node, other = dice.sample(rig.nodes, 2)
     kind = dice.choice(["kill", "stop", "reboot", "pause", "cut", "silence", "deafen", "wipe", "kill two", "kill all", "cut two", "cut a link", "cut a link", "pause players", "publish"]
-                       + ["stop"] * 3 * MIXED + ["move copy", "cut readers"] * READERS)
+                       + ["stop"] * 3 * MIXED + ["move copy", "cut readers"] * READERS + ["drain", "restore"] * 3 * OPERATOR)
     seconds = dice.choice([0.3, 1, 3, 7, 12])
     note(kind, node.name, other.name, seconds)
     if kind in ("kill", "stop", "reboot", "wipe"):
@@ -99,13 +105,20 @@ def harm(rig, dice, puppets, note):
     for it in paused:
         it.send_signal(signal.SIGSTOP)
     if kind in ("cut", "silence", "cut readers", "cut two"):
-        rig.cut({"cut readers": rig.nodes[3:], "cut two": [node, other]}.get(kind, [node]))
+        rig.cut({"cut readers": [it for it in rig.nodes if it.name in "de"], "cut two": [node, other]}.get(kind, [node]))
     if kind == "cut a link":
         rig.cut([node], [other])
     if kind in ("silence", "deafen"):
         drop(f"tcp sport {node.port}", *[f"tcp dport {node.port}"] * (kind == "silence"))
     if kind == "publish":
         note("published", *rig.command("publish", bank(rig, dice.choice([1, 2])), "--world", "w", "--destroy", "--break-clients", at=rig.founders))
+    if kind == "drain":
+        note("drained", rig.command("node", "drain", node.name, at=rig.founders)[0])
+        rig.command("node", "resume", node.name, at=rig.founders)
+    if kind == "restore":
+        rig.cut([node] if dice.random() < 0.5 else [])
+        at = [it for it in rig.founders if it is not node]
+        note("restored", rig.command("restore", "--world", "w", "--replace", "--archive", f"{rig.folder}/archive", at=at)[0])
     reader = dice.choice("de")
     if kind == "move copy":
         rig.command("copy", "remove", reader, "--world", "w", at=rig.founders)
@@ -140,7 +153,10 @@ def story(rig):
     record, players, is_over = [], {}, threading.Event()
     for kind in KINDS:
         build(rig, kind)
-    found(rig, "abc" if ALL_OLD or MIXED else "", flags=["--max-revision", "7"] * MIXED)
+    flags = ["--max-revision=7"] * MIXED + [f"--archive={rig.folder}/archive"] * OPERATOR + ["--sleep-after-ms=300"] * SLEEPY
+    found(rig, "abc" if ALL_OLD or MIXED else "", flags=flags)
+    if OPERATOR:
+        rig.join("f")
     if READERS:
         program, rig.program = rig.program, OLD if ALL_OLD else rig.program
         rig.join("d", "--reader"), confined_reader(rig, "e")
@@ -168,11 +184,11 @@ def story(rig):
         while not is_over.wait(0.04 if FULL else 0.02):
             for puppet in puppets:
                 own = [it for it in players.values() if it.puppet is puppet and not it.is_closed]
-                if len(own) < 8:
+                if len(own) < 8 and not is_night():
                     player = Player(puppet, f"{puppet.kind}/{len(players)}", rig.nodes)
                     players[player.name] = player
                     puppet.tell(player.name, "open", "w", player.given, int(player.discovers))
-                elif (player := DICE.choice(own)).is_inside:
+                elif own and (player := DICE.choice(own)).is_inside:
                     player.play()
 
     loader, dice, end = threading.Thread(target=load, daemon=True), random.Random(-SEED), time.monotonic() + SECONDS
@@ -187,7 +203,7 @@ def story(rig):
     until(lambda: not any(it.owed or not it.is_inside for it in players.values() if not it.is_closed), 45)
     time.sleep(8)
     need(all(it.process.poll() is None for it in puppets), f"a client has died: {[it.kind for it in puppets if it.process.poll()]}")
-    local = [it.ask("POST", "/v1/worlds/w/sql?freshness=local", "SELECT * FROM purse")[1].get("rows") for it in rig.nodes[:4]]
+    local = [it.ask("POST", "/v1/worlds/w/sql?freshness=local", "SELECT * FROM purse")[1].get("rows") for it in rig.nodes if it.name != "e"]
     whole = {"lines": list(record), "journal": everything(rig.nodes[0], "journal", "n"), "visits": everything(rig.nodes[0], "visit", "id"), "copies": local}
     if "RECORD" in os.environ:
         json.dump(whole, open(os.environ["RECORD"], "w"))
