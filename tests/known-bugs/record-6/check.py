@@ -240,6 +240,11 @@ def spoil(record):
         answers = [line for line in it["lines"] if line[2] == "rows"]
         answers[-1][4:] = answers[0][4:]
 
+    def reorder(it):
+        name = next(line[1] for line in it["lines"] if committed(line))
+        first, second = [line for line in it["lines"] if committed(line) and line[1] == name][:2]
+        first[3:], second[3:] = second[3:], first[3:]
+
     def committed(line):
         return line[2] == "verdict" and line[4] == "committed"
 
@@ -253,9 +258,11 @@ def spoil(record):
         "a wrong value": change(committed, (6, lambda it: it + "1")),
         "no verdict": lose(committed),
         "a wrong row": change(update, (5, lambda it: it.rstrip(",") + "1")),
+        "a wrong sample": change(lambda line: line[2] == "update" and line[7], (7, lambda it: it.rstrip(",") + "1")),
         "a position that falls": change(update, (3, lambda it: str(int(it) // 2))),
         "a lost event": lose(lambda line: line[2] == "event"),
         "a repeated event": repeat,
+        "verdicts out of order": reorder,
         "a stale query": stale,
         "a copy that differs": lambda it: it["copies"][1][0].update(gold=10**6),
         "a lost arrival": lambda it: it["visits"].pop(0),
