@@ -6,12 +6,14 @@ import sys
 from pathlib import Path
 
 
+def program():
+    bench = Path(os.environ["REPRISE"]).with_name("reprise-bench")
+    return [bench] if bench.exists() else ["cargo", "run", "--locked", "--release", "--bin", "reprise-bench", "--"]
+
+
 def command_for(*arguments):
     """The script's own arguments are passed on."""
-    binary = os.environ["REPRISE"]
-    bench = Path(binary).with_name("reprise-bench")
-    command = [bench] if bench.exists() else ["cargo", "run", "--locked", "--release", "--bin", "reprise-bench", "--"]
-    return [*command, *arguments, "--json", "--binary", binary, *sys.argv[1:]]
+    return [*program(), *arguments, "--json", "--binary", os.environ["REPRISE"], *sys.argv[1:]]
 
 
 def run(*arguments):
