@@ -188,6 +188,7 @@ prepare_known_bugs() {
     have psql || install_packages postgresql-client
     [ -x /usr/sbin/nginx ] || install_packages nginx
     have wat2wasm || install_packages wabt
+    have faketime || install_packages faketime
     have ip nft || install_packages iproute2 nftables
 }
 

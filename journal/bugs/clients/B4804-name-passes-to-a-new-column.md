@@ -17,3 +17,5 @@
 
 **What has no fix.** A name that was retired before revision 8. Take a world that once had `gold` and dropped it, and one that never had it. Their states are the same bytes, and so are their archives once a week has passed. Adding `gold` must be refused in the first, and is promised to work in the second.
 Asking for `--reuse` at every new column of every older world would be a refusal, but one that tells the publisher nothing, breaks every script that publishes, and never ends. The old clients have shipped, and send nothing that says which columns they know.
+
+**Script.** `tests/known-bugs/prediction-6/b4804_old_client_misreads.mjs`, with `elsewhere`, shows what is left.

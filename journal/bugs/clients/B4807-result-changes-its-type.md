@@ -15,3 +15,5 @@
 **Cost.** A widening now closes clients that it did not, such as one with a leaderboard of `name, gold`, and the publish does not ask first, since a node does not know a client's language. Having the node name each result column's source would let those carry on. That is listed for [minor version 3](../../decisions/protocol-minor-3.md).
 
 **Tests.** `conformance::growth::a_result_of_its_own_never_gives_a_game_a_number_of_another_type`, and `a result of its own may not select a column that has become a bigint` in TypeScript's own tests. Both were seen to fail.
+
+**Script.** `tests/known-bugs/prediction-6/b5304_needless_close.mjs`, with `wider`, shows what is left.

@@ -13,3 +13,5 @@
 **Tests.** One more case in each of B4803's tests. Those of Rust and TypeScript were seen to fail without the fix.
 
 **Cost,** reasoned. None.
+
+**Script.** `tests/known-bugs/prediction-6/b5304_needless_close.mjs`, with `word`, shows what is left.

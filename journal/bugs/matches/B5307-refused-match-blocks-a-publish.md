@@ -14,3 +14,5 @@ Other requests, such as an import, still count as use.
 **Tests.** The three in `node/tests/greetings/unfilled_matches.rs` now check this too, and fail without the fix.
 
 **Cost,** reasoned. None. A copy that merely lags counts the request once it has synced.
+
+**Script.** `tests/known-bugs/connectors-6/b5307_refused_match_blocks_a_publish.py` shows what is left.
