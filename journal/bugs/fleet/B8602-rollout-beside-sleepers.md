@@ -2,7 +2,7 @@
 
 **Open.** Found by the outside test of the fleet at 2f4e801e.
 
-**How it showed.** Three nodes of 300 MB hold 500 worlds, which get ten calls a second between them. A healthy module's rollout stops after 341 with "an error may have been missed". Run again, it stops at the same stage (2 runs of 2). With 4,000 MB it finishes.
+**How it showed.** Three nodes of 300 MB hold 500 worlds, which get ten calls a second between them. A healthy module's rollout stops after 341 with "an error may have been missed". Run again, it stops at the same stage (2 runs of 2). In one of two later runs, on a busy machine, the repeat finished. With 4,000 MB the first attempt does.
 
 **The promise.** UPG-7 ("The same command carries on from there") and FLT-19. It takes plain use.
 
