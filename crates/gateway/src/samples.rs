@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use reprise_actor::{SampleOutcome, SampleRequest, SampleRound, Samples, Ticket, ToViews};
 use reprise_limits::Principal;
-use reprise_query::{Digests, LiveQuery};
+use reprise_query::{Digests, LiveQuery, Passage};
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, WorldId};
@@ -152,6 +152,21 @@ impl Sampling {
         subscription
     }
 
+    /// Has each series go on under a new schema, once the views that cannot have been dropped.
+    pub(super) fn carry_over(&mut self, world: WorldId, passage: &Passage) {
+        let Some(samples) = self.worlds.get_mut(&world) else {
+            return;
+        };
+        samples.sweep();
+        samples.ids.clear();
+        for (&id, series) in &mut samples.series {
+            let carried = passage.carry(&series.query);
+            series.query = carried.expect("the view actor has kept its feed");
+            samples.ids.insert(series.query.clone(), id);
+        }
+        self.schedule(world);
+    }
+
     /// For a world whose players have all been closed. A round that is out may never be answered.
     pub(super) fn forget(&mut self, world: WorldId) {
         if let Some(at) = self.worlds.remove(&world).and_then(|it| it.next_round) {
@@ -184,10 +199,14 @@ impl Sampling {
 impl WorldSamples {
     /// A series that is seldom due would otherwise keep all who have ever watched it.
     fn sweep_if_due(&mut self) {
-        if let Some(left) = self.until_sweep.checked_sub(1) {
-            self.until_sweep = left;
-            return;
+        match self.until_sweep.checked_sub(1) {
+            Some(left) => self.until_sweep = left,
+            None => self.sweep(),
         }
+    }
+
+    fn sweep(&mut self) {
+        self.until_sweep = 0;
         for id in Vec::from_iter(self.series.keys().copied()) {
             self.until_sweep += self.watched(id).map_or(0, |it| it.watchers.len());
         }
@@ -377,11 +396,31 @@ mod tests {
     use std::time::Duration;
 
     use reprise_query::Catalog;
-    use reprise_types::{Field, Identity, Index, Schema, Table, TableKind, Type, Visibility};
+    use reprise_types::upgrade::Plan;
+    use reprise_types::{
+        Field, Identity, Index, Schema, Table, TableId, TableKind, Type, Visibility,
+    };
 
     use super::*;
 
     const WORLD: WorldId = WorldId::DIRECTORY;
+
+    fn schema(names: &[&str]) -> Arc<Schema> {
+        let table = |name: &&str| Table {
+            name: (*name).to_owned(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: vec![Field::new("id", Type::U32)],
+            indexes: vec![Index {
+                name: "by_id".to_owned(),
+                columns: vec![0],
+                unique: true,
+            }],
+            auto_increment: None,
+        };
+        let (tables, reducers) = (names.iter().map(table).collect(), Vec::new());
+        Arc::new(Schema { tables, reducers })
+    }
 
     /// Has each player watch a query of their own, which last read so many rows. All are then due.
     fn watching(players: &[(u128, usize)]) -> (Sampling, Vec<Subscription>) {
@@ -393,20 +432,7 @@ mod tests {
         players: &[(u128, usize)],
         gap_ms: impl Fn(u64) -> u64,
     ) -> (Sampling, Vec<Subscription>) {
-        let table = Table {
-            name: "spot".to_owned(),
-            kind: TableKind::Rows,
-            visibility: Visibility::Public,
-            columns: vec![Field::new("id", Type::U32)],
-            indexes: vec![Index {
-                name: "by_id".to_owned(),
-                columns: vec![0],
-                unique: true,
-            }],
-            auto_increment: None,
-        };
-        let (tables, reducers) = (vec![table], Vec::new());
-        let catalog = Catalog::new(Schema { tables, reducers }.into()).unwrap();
+        let catalog = Catalog::new(schema(&["spot"])).unwrap();
         let (mut sampling, mut subscriptions) = (Sampling::default(), Vec::new());
         for (id, &(player, rows)) in (1..).zip(players) {
             let (sql, player) = (
@@ -429,6 +455,20 @@ mod tests {
     fn next_round(sampling: &mut Sampling, size: usize) -> Vec<u64> {
         let (taken, _) = sampling.of(WORLD).take_round(size);
         taken.iter().map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn a_series_keeps_its_turn_at_a_publish_and_reads_its_table_by_the_new_number() {
+        let (mut sampling, mut watched) = watching(&[(1, 10), (2, 10)]);
+        let plan = Plan::new(schema(&["spot"]), schema(&["added", "spot"]), &[]).unwrap();
+        watched.pop();
+
+        sampling.carry_over(WORLD, &Passage::new(&plan, |_| false));
+
+        let (_, requests) = sampling.of(WORLD).take_round(0);
+        let tables = requests.iter().flat_map(|it| it.query.tables());
+        assert_eq!(BTreeSet::from_iter(tables), [TableId(1)].into());
+        assert_eq!(requests.len(), 1);
     }
 
     #[test]

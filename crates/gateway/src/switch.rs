@@ -83,5 +83,6 @@ impl Gateway {
                 self.hurry(slot);
             }
         }
+        self.sampling.carry_over(world, &switch.passage);
     }
 }

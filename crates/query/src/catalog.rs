@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{
     MAX_NAMED_INDEXES, MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS, PLANNED_BYTES_PER_ROW_CHARGE,
 };
-use crate::live::Sampling;
 use crate::live::audit::{check, seal_of};
-use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
+use crate::live::{Sampling, Text};
+use crate::plan::{Cover, Filter, MissingIndex, Names, RowRef, Scope, Selection};
 use crate::sql::{self, Argument, Arguments, Condition, Select, SqlType};
 use crate::{Budget, LiveQuery, Query, Sample, bad_query};
 
@@ -316,7 +316,7 @@ impl Catalog {
         let is_shared = sql.len() <= MAX_SHARED_PLAN_TEXT
             && !select.has_subqueries
             && self.is_impersonal(&select);
-        let query = self.plan_live(select, viewer);
+        let query = self.plan_live(sql, select, viewer);
         let query = query.map_err(|error| self.suggest_a_rate(error, sql, viewer))?;
         if is_shared {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
@@ -325,10 +325,15 @@ impl Catalog {
         Ok(query)
     }
 
-    fn plan_live(&self, select: Select, viewer: Identity) -> Result<LiveQuery, Error> {
+    fn plan_live(&self, sql: &str, select: Select, viewer: Identity) -> Result<LiveQuery, Error> {
         let select = LiveQuery::normalize(select)?;
         let (scope, filter) = self.bind(&select, viewer)?;
-        LiveQuery::plan(&self.schema, &select, &scope, filter)
+        let text = |names: &Names| {
+            let mut rules = names.iter().filter_map(|(table, _)| self.rule(table));
+            let is_personal = select.names_caller || rules.any(Condition::has_personal_test);
+            Text::new(sql, viewer, is_personal)
+        };
+        LiveQuery::plan(&self.schema, &select, &scope, filter, text)
     }
 
     /// Adds to the refusal of a live query that it could have a rate, if that is so.
@@ -350,7 +355,8 @@ impl Catalog {
         if select.is_explained {
             return Err(bad_query("a live query has no EXPLAIN; run it once"));
         }
-        let query = Query::new(select, Scope::new(self, viewer))?;
+        let scope = Scope::new(self, viewer);
+        let query = Query::new(select, scope.clone())?;
         if query.columns().len() > MAX_COLUMNS {
             let problem = format!("a live query has at most {MAX_COLUMNS} columns; list some");
             return Err(bad_query(problem));
@@ -358,8 +364,9 @@ impl Catalog {
         let ids = (0..self.schema.tables.len() as u16).map(TableId);
         let tables = Vec::from_iter(ids.filter(|&it| query.reads(it)));
         let is_personal = viewer.is_owner() || !self.is_impersonal(select);
-        let sampling = Sampling::new(sql, is_personal.then_some(viewer), gap, tables, query);
-        Ok(LiveQuery::sampled(&self.schema, sampling))
+        let (names, text) = (scope.bound().names, Text::new(sql, viewer, is_personal));
+        let sampling = Sampling::new(gap, tables, query);
+        Ok(LiveQuery::sampled(&self.schema, sampling, names, text))
     }
 
     /// Runs a live query that has a [rate](LiveQuery::sample_gap), for any one of those who watch it. See [`Sample`].
@@ -371,11 +378,17 @@ impl Catalog {
         budget: &mut Budget,
     ) -> Result<Sample, Error> {
         query.check_seal();
-        let sql = query.sampling().expect("it has a rate").sql();
+        let text = query.text().expect("it has a rate");
+        let sql = &*text.sql;
         let select = Select {
             every: None,
             ..sql::parse_select(sql, Arguments::Given(&[]))?
         };
+        // Every watcher is sent what this one sees.
+        let is_shared = || !viewer.is_owner() && self.is_impersonal(&select);
+        if !text.viewer.map_or_else(is_shared, |it| it == viewer) {
+            return Err(bad_query("its result is not the same for all who watch it"));
+        }
         let query = Query::new(&select, Scope::new(self, viewer))?;
         budget.spend_rows((sql.len() + query.footprint()) / PLANNED_BYTES_PER_ROW_CHARGE)?;
         Sample::take(&query, tables, secret, budget)

@@ -1,30 +1,37 @@
-//! Carrying a live query across an upgrade, without its text and without reading a row.
+//! Carrying a live query across an upgrade, without reading a row.
 //!
-//! That is right whenever the same text would select the same rows under the new schema: its tables
-//! have kept their names, keys and readers, no function has rewritten them, and the columns that it
-//! tests are as they were. Then only numbers in its plan have to change.
+//! That is right whenever the same text would select the same rows under the new schema: the tables that it and its
+//! rules name have kept their names, keys and readers, no function has rewritten them, and the columns that they name
+//! are as they were, but for new variants. Mostly only numbers in its plan then have to change. What the plan has
+//! lost is in its [`Origin`], which may have it planned again.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use reprise_types::upgrade::{Plan, Source};
-use reprise_types::{IndexId, Schema, Table, TableId, Visibility, probe};
+use foldhash::fast::FixedState;
+use reprise_types::upgrade::{Plan, Source, is_within};
+use reprise_types::{Field, IndexId, Schema, Table, TableId, Visibility, probe};
 
-use super::LiveQuery;
 use super::query::{Definition, LinkEnd, OUTPUT, PARTNER};
 use super::semijoin::{as_subquery, is_unique, keeps_secrets};
+use super::{LiveQuery, Origin, Text};
 use crate::Catalog;
-use crate::plan::{Column, ColumnSet, Cover, Filter, Selection, SortKey, Subquery, Top};
+use crate::plan::{Column, ColumnSet, Cover, Filter, Names, Selection, SortKey, Subquery, Top};
 
 /// The tables whose watchers an upgrade need not disturb.
 pub struct Passage {
     schema: Arc<Schema>,
+    /// Of that schema, if its rules compile.
+    catalog: Option<Catalog>,
     /// By old table.
     heirs: Vec<Option<Heir>>,
+    /// What has come of each text that was planned again. Every lane and gateway that has the query asks.
+    replanned: Mutex<HashMap<Text, Option<LiveQuery>, FixedState>>,
 }
 
 struct Heir {
     id: TableId,
-    /// For each old column that has kept its name and type, its new place.
+    /// For each old column that has kept its name and its values, its new place.
     places: Vec<Option<u16>>,
     /// How a client reshapes the rows that it holds. Empty if it need not.
     sources: Vec<Source>,
@@ -35,8 +42,8 @@ struct Heir {
     keeps_cover: bool,
     /// Whether it has the same number and definition, and each column is the one that it was.
     is_untouched: bool,
-    /// Whether an enum in one of its columns has gained variants.
-    has_grown: bool,
+    /// The old columns in which an enum has gained variants.
+    grown: ColumnSet,
 }
 
 impl Passage {
@@ -46,11 +53,12 @@ impl Passage {
         let heir = |(from, old): (TableId, &Table)| {
             let (id, descent) = plan.heir_of(from)?;
             let new = plan.new.table(id);
-            let place = |(place, column)| {
+            let place = |(place, was): (u16, &Field)| {
                 let moved = descent.place_of(place)?;
-                (new.columns[usize::from(moved)] == column).then_some(moved)
+                let is = &new.columns[usize::from(moved)];
+                (is.name == was.name && is_within(&was.ty, &is.ty)).then_some(moved)
             };
-            let places: Vec<_> = (0..).zip(old.columns.iter().cloned()).map(place).collect();
+            let places: Vec<_> = (0..).zip(&old.columns).map(place).collect();
 
             let key = |table: &Table| table.indexes.first().map(|it| it.columns.clone());
             let old_key = key(old).unwrap_or_default();
@@ -73,12 +81,13 @@ impl Passage {
             let sources = sources.collect();
             let is_unmoved = (0..).zip(&places).all(|(was, &is)| is == Some(was));
             let is_untouched = id == from && old == new && keeps_cover && is_unmoved;
-            let has_grown =
-                old.columns.iter().zip(&places).any(|(was, is)| {
-                    is.is_some_and(|it| new.columns[usize::from(it)].ty != was.ty)
-                });
+            let has_grown = |&was: &u16| {
+                let was = usize::from(was);
+                places[was].is_some_and(|it| new.columns[usize::from(it)] != old.columns[was])
+            };
+            let grown = (0..places.len() as u16).filter(has_grown).collect();
             (is_same && !is_secret).then_some(Heir {
-                has_grown,
+                grown,
                 is_untouched,
                 id,
                 places,
@@ -91,6 +100,8 @@ impl Passage {
         Self {
             schema: plan.new.clone(),
             heirs: (0..).map(TableId).zip(&plan.old.tables).map(heir).collect(),
+            catalog: is,
+            replanned: Mutex::default(),
         }
     }
 
@@ -116,14 +127,16 @@ impl Passage {
         &self.schema
     }
 
-    /// Whether all that a query reads is as it was. Then so is what it comes to, and what that depends on.
+    /// Whether all that a query names is as it was. Then so is what it comes to, and what that depends on.
     pub(super) fn leaves_alone(&self, query: &LiveQuery) -> bool {
-        (query.tables()).all(|id| self.heir(id).is_some_and(|it| it.is_untouched))
+        let origin = query.origin().into_iter();
+        let named = origin.flat_map(|it| it.names.iter()).map(|it| it.0);
+        (query.tables().chain(named)).all(|id| self.heir(id).is_some_and(|it| it.is_untouched))
     }
 
     /// Whether a plain query's plan is right just as it stands, as most are.
     pub(super) fn spares(&self, query: &LiveQuery) -> bool {
-        if query.sampling().is_some() {
+        if query.origin().is_some() {
             return self.leaves_alone(query);
         }
         let is_unmoved = |(number, side): (usize, &Selection)| {
@@ -131,6 +144,7 @@ impl Passage {
                 let stays = |place| heir.places[usize::from(place)] == Some(place);
                 heir.id == side.table
                     && heir.keeps_cover
+                    && heir.grown.is_empty()
                     && side.filter.columns(number).places().all(stays)
                     && side.guarded.places().all(stays)
                     && side.cover.columns().all(stays)
@@ -153,9 +167,59 @@ impl Passage {
     }
 
     /// The same query under the new schema, if there is one.
-    pub(super) fn carry(&self, query: &LiveQuery) -> Option<LiveQuery> {
-        // Its text may now mean other columns.
-        query.sampling().is_none().then_some(())?;
+    pub fn carry(&self, query: &LiveQuery) -> Option<LiveQuery> {
+        let Some(Origin { names, text }) = query.origin() else {
+            return self.renumber(query, None);
+        };
+        if self.leaves_alone(query) {
+            let mut same = query.clone();
+            same.set_schema(&self.schema);
+            return Some(same);
+        }
+        let (has_grown, names) = (self.has_grown(names), self.names(names)?);
+        match text {
+            Some(text) if has_grown || query.sampling().is_some() => {
+                // Its text may now mean other columns, and a client cannot be told of other columns in a result.
+                let new = self.replan(text)?;
+                let [was, is] = [query, &new].map(|it| it.result().map(|it| &it.columns));
+                let is_same = was == is && new.origin()?.names == names;
+                is_same.then_some(new)
+            }
+            _ => {
+                let text = text.clone();
+                self.renumber(query, Some(Box::new(Origin { names, text })))
+            }
+        }
+    }
+
+    /// The new numbers of some tables and columns, if all have been kept.
+    fn names(&self, old: &Names) -> Option<Names> {
+        let mut new = Names::default();
+        for (table, columns) in old.iter() {
+            let heir = self.heir(table)?;
+            new.add(heir.id, heir.columns(columns)?);
+        }
+        Some(new)
+    }
+
+    fn has_grown(&self, names: &Names) -> bool {
+        (names.iter()).any(|(id, columns)| self.heir(id).is_some_and(|it| it.has_grown(columns)))
+    }
+
+    fn replan(&self, text: &Text) -> Option<LiveQuery> {
+        let lock = || {
+            self.replanned
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+        };
+        if let Some(known) = lock().get(text) {
+            return known.clone();
+        }
+        let new = self.catalog.as_ref()?.live(&text.sql, text.any_viewer());
+        lock().entry(text.clone()).or_insert(new.ok()).clone()
+    }
+
+    fn renumber(&self, query: &LiveQuery, origin: Option<Box<Origin>>) -> Option<LiveQuery> {
         let join = match query.link() {
             Some(link) => {
                 let link = [self.end(&link[OUTPUT])?, self.end(&link[PARTNER])?];
@@ -178,19 +242,19 @@ impl Passage {
         let heir = self.heir(query.table())?;
         let form = match query.form() {
             // A client reads such rows by the types that it was given with them, which lack any new variant.
-            Some(_) if heir.has_grown => return None,
+            Some(form) if heir.has_grown(form.plain_columns()) => return None,
             Some(form) => Some(form.with_columns(|column| heir.column(column))?),
             None => None,
         };
-        Some(LiveQuery::new(
-            &self.schema,
-            Definition::new(output, join, form),
-        ))
+        let definition = Definition {
+            origin,
+            ..Definition::new(output, join, form)
+        };
+        Some(LiveQuery::new(&self.schema, definition))
     }
 
     fn side(&self, side: &Selection) -> Option<Selection> {
         let heir = self.heir(side.table)?;
-        let guarded = side.guarded.places().map(|it| heir.places[usize::from(it)]);
         let filter = side
             .filter
             .with_columns(|column| heir.column(column).ok_or(()));
@@ -201,7 +265,7 @@ impl Passage {
         Some(Selection {
             table: heir.id,
             filter: filter.ok()?,
-            guarded: guarded.collect::<Option<ColumnSet>>()?,
+            guarded: heir.columns(side.guarded)?,
             cover: match (side.cover).with_places(|it| heir.places[usize::from(it)])? {
                 none if none == Cover::default() => none,
                 _ => heir.cover.clone(),
@@ -239,6 +303,14 @@ impl Heir {
     fn column(&self, old: Column) -> Option<Column> {
         let place = self.places[usize::from(old.place)]?;
         Some(Column { place, ..old })
+    }
+
+    fn columns(&self, old: ColumnSet) -> Option<ColumnSet> {
+        (old.places().map(|it| self.places[usize::from(it)])).collect()
+    }
+
+    fn has_grown(&self, columns: ColumnSet) -> bool {
+        columns.places().any(|it| self.grown.contains(it))
     }
 
     fn top(&self, old: &Top) -> Option<Top> {

@@ -309,7 +309,7 @@ impl Feeds {
         self.unbind_unless(stays);
         let moving = self.open.lift(|feed| !feed.has_ended && !stays(feed));
         let staying = self.open.feeds.iter_mut().flatten();
-        for feed in staying.filter(|it| !it.has_ended && !it.query.is_plain()) {
+        for feed in staying.filter(|it| !it.has_ended) {
             feed.query.set_schema(passage.schema());
         }
         for (id, feed) in &moving {

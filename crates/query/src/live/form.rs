@@ -252,6 +252,12 @@ impl Form {
         Ok(growth)
     }
 
+    /// The columns that it gives as they are.
+    pub(super) fn plain_columns(&self) -> ColumnSet {
+        let columns = self.totals.iter().filter_map(|it| it.as_plain());
+        columns.map(|it| it.place).collect()
+    }
+
     /// The columns that its totals read.
     pub(super) fn totalled_columns(&self) -> ColumnSet {
         let column = |total: &Total| match total {

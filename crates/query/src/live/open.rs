@@ -139,11 +139,12 @@ impl Feed {
         }
     }
 
-    /// Takes the same query under a new schema, in which its columns may have moved.
+    /// Takes the same query under a new schema, in which its columns may have moved, or its rule show more.
     pub(super) fn replan(&mut self, query: LiveQuery, anchors: Option<Anchors>) {
-        self.shortcuts = Shortcut::for_sides_of(&query);
-        self.seal = seal_of((&self.shortcuts, &anchors));
-        (self.query, self.anchors) = (query, anchors);
+        let new = Self::new(query, anchors, 0);
+        (self.comparisons, self.patterns) = (new.comparisons, new.patterns);
+        (self.shortcuts, self.seal) = (new.shortcuts, new.seal);
+        (self.query, self.anchors) = (new.query, new.anchors);
     }
 
     /// Takes another query, and keeps all who hold it. Returns what it was.

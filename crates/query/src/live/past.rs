@@ -110,6 +110,7 @@ impl Past {
         budget: &mut Budget,
     ) -> Option<Vec<Missed>> {
         let chosen = places.iter().map(|&place| &queries[place]);
+        debug_assert!(chosen.clone().all(|it| it.is_planned_for(tables)));
         let is_plain = |it: &&LiveQuery| it.is_plain() && it.sampling().is_none();
         let plain = Vec::from_iter(chosen.clone().filter(is_plain));
         let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();

@@ -14,12 +14,13 @@ use super::anchor::{Anchors, Detail};
 use super::audit::{check, seal_of};
 use super::form::{Form, Tallies};
 use super::link::plan_join;
+use super::origin::{Origin, Text};
 use super::sampling::Sampling;
 use super::semijoin::{as_subquery, keeps_secrets, marked, own_narrowness, private_rows};
 use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, ColumnSet, Cover, FINDS_TOO_MUCH, Filter, Resolver, Scope, Selection, Source, Top,
-    unknown_qualifier,
+    Access, ColumnSet, Cover, FINDS_TOO_MUCH, Filter, Names, Resolver, Scope, Selection, Source,
+    Top, unknown_qualifier,
 };
 use crate::sql::{Item, Select, Term};
 use crate::{Budget, bad_query};
@@ -55,6 +56,7 @@ pub(super) struct Definition {
     pub(super) form: Option<Form>,
     /// Set if it has `EVERY`. Its output is then no row.
     pub(super) sampling: Option<Box<Sampling>>,
+    pub(super) origin: Option<Box<Origin>>,
 }
 
 /// The two columns that a join says are equal, by side.
@@ -83,7 +85,23 @@ impl Definition {
             join,
             form,
             sampling: None,
+            origin: None,
         }
+    }
+
+    /// The tables and columns that are left in the plan.
+    fn names(&self) -> Names {
+        let mut names = Names::default();
+        names.add_selection(&self.output, OUTPUT);
+        if let Some((partner, link)) = &self.join {
+            names.add_selection(partner, PARTNER);
+            (link.iter()).for_each(|end| names.add_column(end.table, end.column));
+        }
+        if let Some(form) = &self.form {
+            let columns = form.plain_columns().union(form.totalled_columns());
+            names.add(self.output.table, columns);
+        }
+        names
     }
 }
 
@@ -124,6 +142,7 @@ impl LiveQuery {
         select: &Select,
         scope: &Scope<'_>,
         filter: Filter,
+        text: impl FnOnce(&Names) -> Text,
     ) -> Result<Self, Error> {
         let form = Form::bind(select, scope)?;
         let top = select.limit.map(|it| Top::bind(scope, select, it));
@@ -137,23 +156,37 @@ impl LiveQuery {
                 false => (as_subquery(schema, [&output, &join.0], &join.1), None),
             }
         };
-        let output = Selection { top, ..output };
+        let mut definition = Definition::new(Selection { top, ..output }, join, form);
+
+        let bound = scope.bound();
+        let text = bound.lists_open_enum.then(|| text(&bound.names));
+        let footprint = scope.footprint() + text.as_ref().map_or(0, |it| it.sql.len());
+        if text.is_some() || !bound.names.is_within(&definition.names()) {
+            let names = bound.names;
+            definition.origin = Some(Box::new(Origin { names, text }));
+        }
         Ok(Self {
-            footprint: scope.footprint(),
-            ..Self::new(schema, Definition::new(output, join, form))
+            footprint,
+            ..Self::new(schema, definition)
         })
     }
 
-    pub(crate) fn sampled(schema: &Arc<Schema>, sampling: Sampling) -> Self {
+    pub(crate) fn sampled(
+        schema: &Arc<Schema>,
+        sampling: Sampling,
+        names: Names,
+        text: Text,
+    ) -> Self {
         let source = Source::new(
             schema,
             sampling.tables[0],
             ColumnSet::default(),
             Cover::default(),
         );
-        let footprint = sampling.footprint();
+        let (footprint, text) = (sampling.footprint() + text.sql.len(), Some(text));
         let definition = Definition {
             sampling: Some(Box::new(sampling)),
+            origin: Some(Box::new(Origin { names, text })),
             ..Definition::new(Selection::new(&source, Filter::NEVER), None, None)
         };
         Self {
@@ -181,7 +214,7 @@ impl LiveQuery {
         }
     }
 
-    /// For one that has the query's tables just as they were.
+    /// For one under which its plan is right as it stands.
     pub(super) fn set_schema(&mut self, schema: &Arc<Schema>) {
         self.schema = Arc::clone(schema);
     }
@@ -264,8 +297,22 @@ impl LiveQuery {
         self.definition.sampling.as_deref()
     }
 
+    pub(super) fn origin(&self) -> Option<&Origin> {
+        self.definition.origin.as_deref()
+    }
+
+    pub(crate) fn text(&self) -> Option<&Text> {
+        self.origin()?.text.as_ref()
+    }
+
+    /// Its indexes are chosen by its own schema, so that must be the one of the tables that it reads.
+    pub(super) fn is_planned_for(&self, tables: &Tables) -> bool {
+        self.schema == *tables.schema()
+    }
+
     /// Its rows as they stand, as `Put` operations. A stream of events starts empty.
     pub fn load(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
+        debug_assert!(self.is_planned_for(tables));
         let rows = self.load_unchecked(tables, budget);
         self.check_seal();
         rows

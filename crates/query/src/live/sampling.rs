@@ -10,9 +10,7 @@ use std::time::Duration;
 use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
 use reprise_types::protocol::sample::Piece;
-use reprise_types::{
-    Bytes, Error, ErrorCode, Identity, Index, Table, TableId, TableKind, Visibility,
-};
+use reprise_types::{Bytes, Error, ErrorCode, Index, Table, TableId, TableKind, Visibility};
 use rustc_hash::FxHashMap;
 
 use crate::limits::{MAX_SAMPLE_BYTES, MAX_SAMPLE_ROWS};
@@ -21,9 +19,6 @@ use crate::{Budget, Query};
 /// What a live query with `EVERY` has, in place of a plan that changes are matched by.
 #[derive(Debug)]
 pub(crate) struct Sampling {
-    sql: Box<str>,
-    /// There is none if the result is the same for every player.
-    viewer: Option<Identity>,
     pub(super) gap: Duration,
     /// All that it reads. There is at least one.
     pub(super) tables: Vec<TableId>,
@@ -45,13 +40,7 @@ pub struct Sample {
 pub struct Digests(Arc<[u64]>);
 
 impl Sampling {
-    pub(crate) fn new(
-        sql: &str,
-        viewer: Option<Identity>,
-        gap: Duration,
-        tables: Vec<TableId>,
-        first: Query,
-    ) -> Self {
+    pub(crate) fn new(gap: Duration, tables: Vec<TableId>, first: Query) -> Self {
         let key = Index {
             name: String::new(),
             columns: Vec::new(),
@@ -66,8 +55,6 @@ impl Sampling {
             auto_increment: None,
         });
         Self {
-            sql: sql.into(),
-            viewer,
             gap,
             tables,
             result,
@@ -75,13 +62,9 @@ impl Sampling {
         }
     }
 
-    pub(crate) fn sql(&self) -> &str {
-        &self.sql
-    }
-
     pub(super) fn footprint(&self) -> usize {
         let digests = self.first.most_rows().min(MAX_SAMPLE_ROWS) * size_of::<u64>();
-        self.sql.len() + self.first.footprint() + digests
+        self.first.footprint() + digests
     }
 
     /// Its rows in order, as `Put` operations.
@@ -93,9 +76,9 @@ impl Sampling {
         Ok(operations.into())
     }
 
-    /// All that it is known by. The result follows from these, under one schema.
-    fn name(&self) -> (&str, Option<Identity>, Duration, &[TableId]) {
-        (&self.sql, self.viewer, self.gap, &self.tables)
+    /// The rest follows from its [text](super::Text), under one schema.
+    fn name(&self) -> (Duration, &[TableId]) {
+        (self.gap, &self.tables)
     }
 }
 

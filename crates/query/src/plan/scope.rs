@@ -12,7 +12,8 @@ use reprise_types::{
 use super::literal::locate;
 use super::subquery::{Test, check_comparable};
 use super::{
-    Column, ColumnSet, Cover, Cut, Datum, Filter, Pattern, Subquery, ValueSet, without_option,
+    Column, ColumnSet, Cover, Cut, Datum, Filter, Names, Pattern, Subquery, ValueSet,
+    without_option,
 };
 use crate::limits::{
     MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS, PLAN_BYTES_PER_DECIMAL,
@@ -53,6 +54,16 @@ pub(crate) struct Scope<'a> {
     footprint: Rc<Cell<usize>>,
     /// Likewise, the terms of all its formulas.
     terms: Rc<Cell<usize>>,
+    /// Likewise, what its text and its rules have named.
+    bound: Rc<RefCell<Bound>>,
+}
+
+/// What has been bound for a query, whether or not any of it is left in the plan.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bound {
+    pub(crate) names: Names,
+    /// Whether a rule has become a list of variants, which lacks those that it would show if their enum gained them.
+    pub(crate) lists_open_enum: bool,
 }
 
 impl<'a> Source<'a> {
@@ -81,7 +92,12 @@ impl<'a> Scope<'a> {
             parameters: Rc::default(),
             footprint: Rc::default(),
             terms: Rc::default(),
+            bound: Rc::default(),
         }
+    }
+
+    pub(crate) fn bound(&self) -> Bound {
+        self.bound.borrow().clone()
     }
 
     pub(crate) fn footprint(&self) -> usize {
@@ -158,6 +174,7 @@ impl<'a> Scope<'a> {
             is_subquery: true,
             parameters: self.parameters.clone(),
             terms: self.terms.clone(),
+            bound: self.bound.clone(),
             footprint: self.footprint.clone(),
             ..Self::new(self.catalog, self.viewer)
         }
@@ -192,6 +209,7 @@ impl<'a> Scope<'a> {
             Cover::default(),
         );
         self.sources.push(Source { name, ..source });
+        self.bound.borrow_mut().names.add(id, ColumnSet::default());
         Ok(())
     }
 
@@ -207,10 +225,12 @@ impl<'a> Scope<'a> {
             reader: Identity::OWNER,
             ruled: Some(side),
             footprint: self.footprint.clone(),
+            bound: self.bound.clone(),
             ..Self::new(self.catalog, self.viewer)
         }
-        .bind(rule)?
-        .with_variants_listed(source.table);
+        .bind(rule)?;
+        self.bound.borrow_mut().lists_open_enum |= filter.passes_new_variants(source.table);
+        let filter = filter.with_variants_listed(source.table);
 
         self.sources[side].guarded = filter.personal_columns(side, source.table);
         self.sources[side].cover = self.catalog.cover(source.id).clone();
@@ -276,7 +296,14 @@ impl<'a> Scope<'a> {
             Some(Column { side, place })
         });
         match (found.next(), found.next()) {
-            (Some(column), None) => Ok(column),
+            (Some(column), None) => {
+                let table = self.sources[column.side].id;
+                self.bound
+                    .borrow_mut()
+                    .names
+                    .add_column(table, column.place);
+                Ok(column)
+            }
             (Some(column), Some(_)) => Err(bad_query(format!(
                 "`{name}` is in more than one table; say which, as in `{:.64}.{name}`",
                 self.sources[column.side].name

@@ -96,6 +96,21 @@ impl Filter {
         listed
     }
 
+    /// Whether one of its tests of an enum would pass a variant that the enum has yet to gain.
+    pub(super) fn passes_new_variants(&self, table: &Table) -> bool {
+        match self {
+            Self::In(column, values) => matches!(
+                without_option(&table.columns[usize::from(column.place)].ty),
+                Type::Enum(variants) if values.contains(&Datum::Number(variants.len() as u128))
+            ),
+            Self::Rule(rule) => rule.passes_new_variants(table),
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().any(|it| it.passes_new_variants(table))
+            }
+            Self::Compare(..) | Self::Like(..) | Self::Subquery(_) => false,
+        }
+    }
+
     /// The same without its tests whose work grows with a row's length, if that is worth the store's while.
     pub(super) fn quick_part(&self, table: &Table) -> Option<Self> {
         let Ok(quick) = self.replace(&mut |test| match test.passes(table) {

@@ -373,16 +373,16 @@ impl Story {
 }
 
 /// What a client holds for one query.
-#[derive(Debug, Default, PartialEq)]
-struct View {
-    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct View {
+    pub(crate) rows: BTreeMap<Vec<u8>, Vec<u8>>,
     events: Vec<Vec<u8>>,
     /// How many events there had been when it began.
     since: usize,
 }
 
 impl View {
-    fn apply(&mut self, table: &Table, operations: &[u8]) {
+    pub(crate) fn apply(&mut self, table: &Table, operations: &[u8]) {
         for operation in delta::operations(&unstamped(operations)) {
             match operation.unwrap() {
                 Operation::Put(row) => drop(self.rows.insert(key_of(table, row), row.to_vec())),

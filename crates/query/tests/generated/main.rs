@@ -7,6 +7,7 @@ mod condition;
 mod fog;
 mod live;
 mod once;
+mod publishes;
 mod ranking;
 mod subquery;
 mod watch;

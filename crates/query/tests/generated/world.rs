@@ -220,6 +220,7 @@ pub(crate) fn value(dice: &mut Dice, ty: &Type) -> Value {
     match ty {
         Type::U8 => Value::Integer(integer(&[0, 1, 2, 3, 4, 5, 255])),
         Type::I16 => Value::Integer(integer(&[-32768, -1, 0, 255, 256, 32767])),
+        Type::U16 => Value::Integer(integer(&[0, 1, 2, 255, 256, 300])),
         Type::U64 => Value::Integer(integer(&[0, 1, 256, 1 << 63, u64::MAX.into()])),
         Type::I64 => Value::Integer(integer(&[least, -1, 0, 3, most])),
         Type::Timestamp => Value::Timestamp(Timestamp(integer(&[least, -5, 0, 9]) as i64)),
@@ -245,7 +246,10 @@ pub(crate) fn value(dice: &mut Dice, ty: &Type) -> Value {
             Value::Bytes(blobs.choose(dice).unwrap().to_vec())
         }
         Type::Identity => Value::Identity(*VIEWERS.choose(dice).unwrap()),
-        Type::Enum(_) => Value::Enum(dice.random_range(0..3), Box::new(Value::Struct(Vec::new()))),
+        Type::Enum(variants) => {
+            let tag = dice.random_range(0..variants.len() as u8);
+            Value::Enum(tag, Box::new(Value::Struct(Vec::new())))
+        }
         Type::List(item) => Value::List(vec![value(dice, item); dice.random_range(0..3)]),
         Type::Option(inner) => {
             Value::Option(dice.random_bool(0.7).then(|| Box::new(value(dice, inner))))

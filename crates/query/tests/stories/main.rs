@@ -14,6 +14,7 @@ mod guessing;
 mod many_to_one;
 mod merged;
 mod needed_indexes;
+mod origins;
 mod probes;
 mod prying;
 mod rankings;
