@@ -4,9 +4,9 @@
 //! comes. The others take costly watchers, and follow many batches at once in *rounds*.
 
 use reprise_query::FeedId;
-use reprise_types::{Bytes, Error, Position};
+use reprise_types::{Bytes, Error};
 
-use crate::Ticket;
+use crate::{Dated, Ticket};
 
 /// One of a view actor's lanes. Each numbers its feeds by itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +24,7 @@ pub struct LaneChange {
     /// The new lane.
     pub lane: LaneId,
     /// Where that stands.
-    pub position: Position,
+    pub at: Dated,
     /// In the order of their old ids. They may include some that the gateway had already released.
     pub feeds: Result<Vec<MovedFeed>, Error>,
 }

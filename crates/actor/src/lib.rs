@@ -10,6 +10,7 @@ mod calendar;
 mod census;
 mod config;
 mod crash_record;
+mod dated;
 mod directory_snapshot;
 mod divergence;
 mod effect;
@@ -52,6 +53,7 @@ pub use calendar::AgreedCalendar;
 pub use census::{Census, Counted};
 pub use config::{Archiving, Config, Member, Tuning};
 pub use crash_record::{CrashRecord, Leads, Reach, quarantine_reason, quarantines};
+pub use dated::Dated;
 pub use directory_snapshot::{
     DirectoryAuditor, DirectorySnapshot, UnauditedDirectory, unknown_world,
 };

@@ -56,6 +56,10 @@ pub(crate) const ADDRESS_JOBS_DIVISOR: usize = 4;
 pub(crate) const READERS_PER_ADDRESS: u64 = 2;
 /// How far ahead of their allowance a player may read.
 pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
+/// The last of that is kept for what they ask...
+pub(crate) const READER_RESERVE: Duration = Duration::from_secs(2);
+/// ...but for one part in this many of its return, which samples may take.
+pub(crate) const RESERVE_SAMPLE_FACTOR: u32 = 2;
 /// How often a player who is further ahead may still load a first view. The largest there can be,
 /// loaded this often, is the usual allowance.
 pub(crate) const FIRST_VIEW_GAP: Duration = Duration::from_secs(5);

@@ -6,6 +6,9 @@
 //! A view that is live costs nothing to keep, so one that was lost with its connection should not
 //! wait for a debt to be paid. A player with no view may load one now and then, whatever they owe.
 //!
+//! Samples would take an allowance the moment that it returned, ahead of anything that the player asked. So the last of it
+//! is a *reserve*, from which they may take only half as fast as it returns.
+//!
 //! Identities are free, so the guests of an address also have a debt together.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -18,7 +21,8 @@ use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, WorldId};
 
 use crate::limits::{
     ADDRESS_JOBS_DIVISOR, BYTES_PER_ROW, FIRST_VIEW_GAP, MAX_QUERY_JOBS, MAX_READER_JOBS,
-    OVERRUN_PENALTY, READER_BURST, READERS_PER_ADDRESS, ROWS_PER_QUERY,
+    OVERRUN_PENALTY, READER_BURST, READER_RESERVE, READERS_PER_ADDRESS, RESERVE_SAMPLE_FACTOR,
+    ROWS_PER_QUERY,
 };
 use crate::metrics::CopyMeter;
 use crate::{Effect, Offenders, Purpose, Recipient, Tuning};
@@ -32,7 +36,10 @@ pub struct ReadLimiter {
 }
 
 struct Debts {
+    /// Its tolerance ends where the reserve begins.
     reads: RateLimiter<ShareId>,
+    /// When a sample may next take from the reserve.
+    reserve_samples: RateLimiter<ShareId>,
     /// When a first view may next be loaded in spite of a debt.
     first_views: RateLimiter<ShareId>,
     /// Held by each job that reads a frozen view for a player, so that they can be counted.
@@ -42,7 +49,8 @@ struct Debts {
 impl Default for Debts {
     fn default() -> Self {
         Self {
-            reads: RateLimiter::new(READER_BURST),
+            reads: RateLimiter::new(READER_BURST - READER_RESERVE),
+            reserve_samples: RateLimiter::new(Duration::ZERO),
             first_views: RateLimiter::new(Duration::ZERO),
             jobs: Arc::default(),
         }
@@ -62,6 +70,8 @@ pub struct Permit {
     meter: Meter,
     /// The same for a guest's address.
     address_meter: Option<Meter>,
+    /// The same two again, for a sample that takes from their reserves.
+    reserve_meters: [Option<Meter>; 2],
     /// It counts among those only [once it has a job](Self::begin_job), however long it waits for one.
     jobs: Weak<()>,
     recipient: Option<Recipient>,
@@ -100,14 +110,9 @@ impl ReadLimiter {
         })
     }
 
-    /// The same for a read that no one has asked for just now, and so is no offence.
-    pub fn permit_quietly(
-        &self,
-        reader: Principal,
-        tuning: &Tuning,
-        now: Moment,
-    ) -> Option<Permit> {
-        (self.lock().0.permit(reader, Purpose::Other, tuning, now)).ok()
+    /// The same for a sample. No one has asked for it just now, so it is no offence.
+    pub fn permit_sample(&self, reader: Principal, tuning: &Tuning, now: Moment) -> Option<Permit> {
+        self.lock().0.permit_sample(reader, tuning, now)
     }
 
     /// The viewer watched a feed that was too costly to follow.
@@ -156,20 +161,36 @@ impl Debts {
             rows_per_s: tuning.reader_rows_per_s,
             meter: self.reads.meter(own, now),
             address_meter: address.map(|it| self.reads.meter(it, now)),
+            reserve_meters: Default::default(),
             jobs: Arc::downgrade(&self.jobs),
             recipient: None,
         })
     }
 
+    fn permit_sample(&mut self, reader: Principal, tuning: &Tuning, now: Moment) -> Option<Permit> {
+        let mut permit = self.permit(reader, Purpose::Other, tuning, now).ok()?;
+        let own = ShareId::Identity(reader.identity());
+        let debtors = [Some(own), reader.address().map(ShareId::Address)];
+        for (debtor, meter) in debtors.into_iter().zip(&mut permit.reserve_meters) {
+            let is_short = |&it: &ShareId| !self.reads.wait(it, now).is_zero();
+            if let Some(debtor) = debtor.filter(|_| !permit.is_owners).filter(is_short) {
+                (self.reserve_samples.wait(debtor, now).is_zero()).then_some(())?;
+                *meter = Some(self.reserve_samples.meter(debtor, now));
+            }
+        }
+        Some(permit)
+    }
+
     fn penalise(&mut self, viewer: Identity, now: Moment) {
         let debtor = ShareId::Identity(viewer);
-        self.reads.bar(debtor, OVERRUN_PENALTY, now);
+        self.reads
+            .bar(debtor, READER_RESERVE + OVERRUN_PENALTY, now);
         self.first_views.bar(debtor, OVERRUN_PENALTY, now);
     }
 
     /// How long it is until a read may begin.
     fn wait(&mut self, debtor: ShareId, purpose: Purpose, now: Moment) -> Duration {
-        let wait = self.reads.wait(debtor, now);
+        let wait = self.reads.wait(debtor, now).saturating_sub(READER_RESERVE);
         match purpose {
             Purpose::FirstView => wait.min(self.first_views.wait(debtor, now)),
             Purpose::Unsubscribe => Duration::ZERO,
@@ -209,9 +230,11 @@ impl Permit {
     /// Charges for work that is worth this many rows.
     pub fn charge(&self, rows: usize) {
         let nanos = (rows as u64).saturating_mul(1_000_000_000) / self.rows_per_s;
-        self.meter.charge(Duration::from_nanos(nanos));
-        if let Some(meter) = &self.address_meter {
-            meter.charge(Duration::from_nanos(nanos / READERS_PER_ADDRESS));
+        let costs = [nanos, nanos / READERS_PER_ADDRESS].map(Duration::from_nanos);
+        self.meter.charge(costs[0]);
+        (self.address_meter.iter()).for_each(|it| it.charge(costs[1]));
+        for (meter, cost) in self.reserve_meters.iter().zip(costs) {
+            (meter.iter()).for_each(|it| it.charge(cost * RESERVE_SAMPLE_FACTOR));
         }
     }
 
@@ -291,6 +314,48 @@ mod tests {
 
         assert!(ask(Purpose::Other, OVERRUN_PENALTY).is_err());
         assert!(ask(Purpose::FirstView, OVERRUN_PENALTY).is_ok());
+    }
+
+    /// Five minutes in which samples of so many rows are always due, and the player asks for so many with this pause,
+    /// waiting as long as they are told. Gives the longest that each went without being served.
+    fn longest_waits(sample_rows: usize, asked_rows: usize, pause: Duration) -> [Duration; 2] {
+        let (mut debts, tuning) = (Debts::default(), Tuning::default());
+        let reader = Principal::new(Identity::guest(7), Some([192, 0, 2, 1].into()));
+        let (mut ask_at, mut since, mut longest) = (Moment(0), [Moment(0); 2], [Duration::ZERO; 2]);
+        for now in (0..300_000).map(|ms| Moment(ms * 1000)) {
+            if now.0 % 50_000 == 0
+                && let Some(permit) = debts.permit_sample(reader, &tuning, now)
+            {
+                permit.charge(sample_rows);
+                since[0] = now;
+            }
+            if now >= ask_at {
+                match debts.permit(reader, Purpose::Other, &tuning, now) {
+                    Ok(permit) => {
+                        permit.charge(asked_rows);
+                        (ask_at, since[1]) = (now + pause, now + pause);
+                    }
+                    Err(error) => {
+                        ask_at = now + Duration::from_millis(error.retry_after_ms.unwrap().into())
+                    }
+                }
+            }
+            longest = [0, 1].map(|it| longest[it].max(now.since(since[it])));
+        }
+        longest
+    }
+
+    #[test]
+    fn samples_and_what_a_player_asks_never_starve_each_other() {
+        let second = Duration::from_secs(1);
+        let [samples, moves] = longest_waits(100_000, 100, second / 2);
+        assert!(samples < second && moves.is_zero(), "{samples:?} {moves:?}");
+
+        let [samples, moves] = longest_waits(1_000_000, 100, second / 2);
+        assert!(samples < 6 * second && moves < 6 * second, "{moves:?}");
+
+        let [samples, queries] = longest_waits(100_000, 100_000, Duration::ZERO);
+        assert!(samples < second && queries < second, "{samples:?}");
     }
 
     fn ask(debts: &mut Debts, guest: u16, address: Option<u8>) -> Result<Permit, Error> {

@@ -7,19 +7,19 @@
 use reprise_query::Budget;
 use reprise_store::Tables;
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Position, WorldId};
+use reprise_types::{Error, ErrorCode, WorldId};
 
 use crate::limits::{
     MAX_INLINE_BYTES, MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
 };
-use crate::{CatalogVersion, Effect, FrozenViews, Permit, Tuning};
+use crate::{CatalogVersion, Dated, Effect, FrozenViews, Permit, Tuning};
 
 /// A world as it stands between two entries.
 #[allow(missing_docs)]
 pub struct Reader<'a> {
     pub world: WorldId,
     pub tables: &'a Tables,
-    pub position: Position,
+    pub at: Dated,
     pub catalog_version: CatalogVersion,
     pub inline: Budget,
 }
@@ -29,7 +29,7 @@ impl<'a> Reader<'a> {
     pub fn new(
         world: WorldId,
         tables: &'a Tables,
-        position: Position,
+        at: Dated,
         catalog_version: CatalogVersion,
         tuning: &Tuning,
     ) -> Self {
@@ -41,7 +41,7 @@ impl<'a> Reader<'a> {
         Self {
             world,
             tables,
-            position,
+            at,
             catalog_version,
             inline,
         }

@@ -14,15 +14,13 @@ use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
 use reprise_types::protocol::Rows;
 use reprise_types::upgrade::Standing;
-use reprise_types::{
-    Bytes, Error, LogLine, Moment, NodeId, Position, RequestId, Timestamp, WorldId,
-};
+use reprise_types::{Bytes, Error, LogLine, Moment, NodeId, Position, RequestId, WorldId};
 use reprise_world::{Hashes, Notice, QuotaUsage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogVersion, ConnectionId, DirectorySnapshot, LaneChange, LaneId, Request, StateGeneration,
-    Status, Ticket,
+    CatalogVersion, ConnectionId, Dated, DirectorySnapshot, LaneChange, LaneId, Request,
+    StateGeneration, Status, Ticket,
 };
 
 /// An event for a gateway.
@@ -133,9 +131,7 @@ pub struct Invited {
 
 /// What a run of transactions did, for every gateway to share.
 pub struct Advance {
-    pub position: Position,
-    /// The world's time at that position.
-    pub time: Timestamp,
+    pub at: Dated,
     /// When the first of the transactions was handed to the executor.
     pub waiting_since: Moment,
     /// How much of the time since then went on running them.
@@ -182,9 +178,9 @@ pub enum Done {
     Unfillable,
 }
 
-/// Feeds that are open, with the operations that bring each to `position`.
+/// Feeds that are open, with the operations that bring each to one position.
 pub struct Watching {
-    pub position: Position,
+    pub at: Dated,
     /// When the rows were read, which a job may have done earlier. Those of a query with `EVERY` are still so.
     pub read_at: Position,
     pub catalog_version: CatalogVersion,
@@ -221,9 +217,7 @@ pub struct FailedTimersPage {
 /// What the changes since a lane's last round did to its feeds.
 pub struct LaneRound {
     pub lane: LaneId,
-    pub position: Position,
-    /// The world's time at that position.
-    pub time: Timestamp,
+    pub at: Dated,
     pub changes: FeedChanges,
     /// When the first of the changes was handed to the executor.
     pub waiting_since: Moment,

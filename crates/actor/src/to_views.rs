@@ -12,12 +12,12 @@ use reprise_limits::Principal;
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::protocol::HeldRows;
-use reprise_types::{Bytes, Error, Moment, Position, SessionId, Timestamp};
+use reprise_types::{Bytes, Error, Moment, Position, SessionId};
 use reprise_world::Notice;
 
 use crate::{
-    CatalogVersion, GatewayId, LaneId, Purpose, ReadLimiter, Recipient, StateGeneration, Ticket,
-    ToGateway,
+    CatalogVersion, Dated, GatewayId, LaneId, Purpose, ReadLimiter, Recipient, StateGeneration,
+    Ticket, ToGateway,
 };
 
 /// An event for a view actor.
@@ -51,7 +51,7 @@ pub enum FromExecutor {
 /// A world as it is just after a module became live.
 pub struct Published {
     pub catalog_version: CatalogVersion,
-    pub position: Position,
+    pub at: Dated,
     pub catalog: Arc<Catalog>,
     pub tables: Tables,
     /// How feeds carry over, if it was an upgrade. Otherwise they all end.
@@ -65,9 +65,7 @@ pub struct Ran {
     pub changes: Arc<ChangeLog>,
     /// Only those for this one's gateways.
     pub notices: Vec<Notice>,
-    pub position: Position,
-    /// The world's time at that position.
-    pub time: Timestamp,
+    pub at: Dated,
     /// When the first of the entries was handed to the executor.
     pub waiting_since: Moment,
     /// How much of the time since then went on running them.

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use reprise_actor::{ConnectionId, Effect, LaneId, MAX_SLOTS, Proposal, Ticket};
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket};
 use reprise_api::Route;
 use reprise_api::SocketQuery;
 use reprise_auth::only_reads;
@@ -108,6 +108,13 @@ impl Connection {
         match &mut self.stage {
             Stage::Playing(player) => player,
             Stage::Greeting(_) => unreachable!("only a player's messages get this far"),
+        }
+    }
+
+    pub(super) fn outbox_and_view(&mut self) -> (&mut Outbox, &mut View) {
+        match &mut self.stage {
+            Stage::Playing(player) => (&mut self.outbox, &mut player.view),
+            Stage::Greeting(_) => unreachable!("only a player has a view"),
         }
     }
 
@@ -255,7 +262,7 @@ impl Gateway {
             Stage::Playing(player) => {
                 let route = self.routes.get(player.world);
                 let since = self.now.since(route.time_heard_at);
-                u64::try_from((route.lanes.get(LaneId::PROMPT).time + since).0).unwrap_or_default()
+                u64::try_from((route.time + since).0).unwrap_or_default()
             }
         };
         self.on_ping(slot, &ServerMessage::Probed { number, time });

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use reprise_actor::Dated;
 use reprise_limits::MemoryPool;
 use reprise_query::{EventDelivery, FeedChanges, FeedEvents, FeedId};
+use reprise_types::QueryId;
 use reprise_types::probe::reached;
-use reprise_types::{Position, QueryId};
 use smallvec::SmallVec;
 
 use super::outbox::Outbox;
@@ -92,12 +93,7 @@ impl WatcherEvents<'_> {
     }
 
     /// Returns whether the outbox needs scheduling.
-    pub(super) fn add_to(
-        &self,
-        outbox: &mut Outbox,
-        position: Position,
-        delivery: EventDelivery,
-    ) -> bool {
+    pub(super) fn add_to(&self, outbox: &mut Outbox, at: Dated, delivery: EventDelivery) -> bool {
         let feeds = SmallVec::<[_; 16]>::from_iter(self.deliveries.iter().map(|it| self.feed(it)));
         if feeds.len() > 1 && delivery == EventDelivery::Once {
             reached("node: the events of several queries are put in order");
@@ -105,8 +101,8 @@ impl WatcherEvents<'_> {
         delivery.for_each_section(&feeds, |place, range| {
             let (query, operations) = (self.deliveries[place].query, &feeds[place].operations);
             match range.len() >= self.batch.large_bytes {
-                true => outbox.add_shared(position, query, operations.slice(range)),
-                false => outbox.add(position, query, &operations[range]),
+                true => outbox.add_shared(at, query, operations.slice(range)),
+                false => outbox.add(at, query, &operations[range]),
             };
         });
         !outbox.is_scheduled()

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_actor::limits::SMALL_UNSENT_BYTES;
-use reprise_actor::{Advance, Effect, LaneId, Report, Ticket, ToExecutor};
+use reprise_actor::{Advance, Dated, Effect, LaneId, Report, Ticket, ToExecutor};
 use reprise_query::{FeedChanges, FeedEvents, FeedId};
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
-use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, Timestamp, WorldId};
+use reprise_types::{Answer, ErrorCode, Moment, Position, Sequence, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
@@ -23,8 +23,6 @@ use crate::limits::{PREFETCHED_COPIES, SHARED_CHANGE_DIVISOR};
 #[derive(Default)]
 struct Recipients {
     now: Moment,
-    /// The world's time at the batch.
-    time: Timestamp,
     /// Those that had no room, and must be closed.
     full: BTreeSet<usize>,
     /// Those whose writes must be scheduled.
@@ -43,7 +41,6 @@ impl Recipients {
             && (self.full.contains(&slot) || connection.outgrows_room());
         let outbox = &mut connection.outbox;
         outbox.cadence.note_change(self.now);
-        outbox.time = self.time;
         if is_refused || !outbox.has_room_for_changes() {
             self.full.insert(slot);
         } else if add(outbox) {
@@ -56,23 +53,22 @@ impl Recipients {
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
         let route = self.routes.get(world);
-        route.position = advance.position;
-        let prompt = route.lanes.get(LaneId::PROMPT);
-        if advance.time > prompt.time {
-            (prompt.time, route.time_heard_at) = (advance.time, self.now);
+        route.position = advance.at.position;
+        if advance.at.time > route.time {
+            (route.time, route.time_heard_at) = (advance.at.time, self.now);
         }
         self.note_lag(world, advance);
         self.report_overload(world);
         self.drop_overrun_watchers(world, LaneId::PROMPT, advance.changes.overrun());
-        let slots = self.share_changes(world, LaneId::PROMPT, advance.position, &advance.changes);
+        let slots = self.share_changes(world, LaneId::PROMPT, advance.at, &advance.changes);
         self.write_soon(world, slots, advance.waiting_since);
 
         for notice in &advance.notices {
             let ticket = Ticket(notice.to.ticket);
             if ticket.gateway() == self.id
-                && !self.hold_ending(ticket, &notice.body, advance.position)
+                && !self.hold_ending(ticket, &notice.body, advance.at.position)
             {
-                self.on_notice(world, ticket, &notice.body, advance.position);
+                self.on_notice(world, ticket, &notice.body, advance.at.position);
             }
         }
     }
@@ -100,14 +96,12 @@ impl Gateway {
         &mut self,
         world: WorldId,
         lane: LaneId,
-        position: Position,
+        at: Dated,
         changes: &FeedChanges,
     ) -> Vec<usize> {
-        let lane = self.routes.get(world).lanes.get(lane);
-        let watchers = &lane.watchers;
+        let watchers = &self.routes.get(world).lanes.get(lane).watchers;
         let mut recipients = Recipients {
             now: self.now,
-            time: lane.time,
             ..Recipients::default()
         };
         let large_bytes = self.process.config.tuning.merge_bytes / SHARED_CHANGE_DIVISOR;
@@ -133,7 +127,7 @@ impl Gateway {
             for (watcher, operations) in next.drain(..) {
                 let slot = watcher.slot as usize;
                 recipients.give(slot, &mut self.connections[slot], |outbox| {
-                    outbox.add(position, watcher.query, operations)
+                    outbox.add(at, watcher.query, operations)
                 });
             }
         }
@@ -147,7 +141,7 @@ impl Gateway {
                     .or_insert_with(|| share(operations, &self.process.unsent));
                 let slot = watcher.slot as usize;
                 recipients.give(slot, &mut self.connections[slot], |outbox| {
-                    outbox.add_shared(position, watcher.query, shared.clone())
+                    outbox.add_shared(at, watcher.query, shared.clone())
                 });
             }
         }
@@ -160,7 +154,7 @@ impl Gateway {
                 continue;
             }
             let delivery = connection.event_delivery();
-            recipients.give(slot, connection, |it| events.add_to(it, position, delivery));
+            recipients.give(slot, connection, |it| events.add_to(it, at, delivery));
         }
         let Recipients {
             full, mut woken, ..

@@ -6,10 +6,10 @@
 
 use std::collections::VecDeque;
 
-use reprise_actor::Rope;
+use reprise_actor::{Dated, Rope};
 use reprise_query::EventDelivery;
 use reprise_types::probe::planted;
-use reprise_types::protocol::{ServerMessage, delta};
+use reprise_types::protocol::{Kept, ServerMessage, delta};
 use reprise_types::{Bytes, Moment, Position, QueryId, Timestamp, wire};
 use reprise_world::NoticeBody;
 
@@ -23,7 +23,7 @@ pub(super) struct Outbox {
     position: Position,
     told: Position,
     /// The world's time at the latest change to the view.
-    pub time: Timestamp,
+    time: Timestamp,
     /// The last such time that the client was told, in milliseconds, if it has asked for them.
     told_ms: Option<u64>,
     /// Messages that must follow those changes.
@@ -43,6 +43,10 @@ pub(super) struct Outbox {
     /// What was asked for and may be large: the rows of one-off queries, and the largest change of view.
     rows_bytes: usize,
     view_bytes: usize,
+    /// The same for samples. They have room of their own, so that they keep out no answer.
+    sample_bytes: usize,
+    /// How often it has been emptied.
+    frames: u32,
     /// What waits for a [paced](crate::pacing) view, each with the position that it must reach first.
     held: VecDeque<(Position, Held)>,
     held_bytes: usize,
@@ -73,20 +77,15 @@ impl Held {
 impl Outbox {
     /// Adds one query's operations. Returns whether the outbox needs scheduling.
     #[inline]
-    pub(super) fn add(&mut self, position: Position, query: QueryId, operations: &[u8]) -> bool {
-        self.position = position;
+    pub(super) fn add(&mut self, at: Dated, query: QueryId, operations: &[u8]) -> bool {
+        (self.position, self.time) = (at.position, at.time);
         delta::write_section(self.delta.tail_mut(), query, operations);
         self.due.is_none()
     }
 
     /// The same, for operations that are too large to copy for each watcher.
-    pub(super) fn add_shared(
-        &mut self,
-        position: Position,
-        query: QueryId,
-        operations: Bytes,
-    ) -> bool {
-        self.position = position;
+    pub(super) fn add_shared(&mut self, at: Dated, query: QueryId, operations: Bytes) -> bool {
+        (self.position, self.time) = (at.position, at.time);
         // One section has nothing to be merged with.
         if self.delta.is_empty() {
             self.merged_bytes = operations.len();
@@ -99,11 +98,11 @@ impl Outbox {
     /// Adds what each of several queries was given by its feed.
     pub(super) fn add_feeds<'a>(
         &mut self,
-        position: Position,
+        at: Dated,
         feeds: impl IntoIterator<Item = (QueryId, &'a [u8])>,
         delivery: EventDelivery,
     ) {
-        self.position = position;
+        (self.position, self.time) = (at.position, at.time);
         delivery.write_sections(self.delta.tail_mut(), feeds);
     }
 
@@ -136,9 +135,15 @@ impl Outbox {
 
     /// There is always room for one query's.
     pub(super) fn take_room_for_rows(&mut self, bytes: usize, room: usize) -> bool {
-        let has_room = bytes == 0 || self.rows_bytes == 0 || self.rows_bytes + bytes <= room;
-        self.rows_bytes += if has_room { bytes } else { 0 };
-        has_room
+        take_room(&mut self.rows_bytes, bytes, room)
+    }
+
+    pub(super) fn take_room_for_sample(&mut self, bytes: usize, room: usize) -> bool {
+        take_room(&mut self.sample_bytes, bytes, room)
+    }
+
+    pub(super) fn frames(&self) -> u32 {
+        self.frames
     }
 
     /// Notes that the view has had every change up to `position`.
@@ -185,6 +190,18 @@ impl Outbox {
         Some(held)
     }
 
+    /// Adds a change of view, after its time. `kept` must come just before it.
+    pub(super) fn say_swap(&mut self, at: Dated, kept: Option<Kept>, message: &ServerMessage) {
+        // What is waiting keeps its own time. A sample among that is an update to its client.
+        self.seal();
+        self.time = at.time;
+        self.write_time();
+        if let Some(kept) = kept {
+            self.say(&ServerMessage::Kept(kept));
+        }
+        self.say_at(at.position, message);
+    }
+
     /// Adds a message that itself brings the view to `position`, so that no change may overtake it.
     pub(super) fn say_at(&mut self, position: Position, message: &ServerMessage) {
         self.seal();
@@ -204,14 +221,6 @@ impl Outbox {
     /// Puts the world's time before each later update.
     pub(super) fn start_timestamps(&mut self) {
         self.told_ms.get_or_insert(0);
-    }
-
-    /// Dates a change of view that is about to be said. The changes that are waiting keep their own time.
-    pub(super) fn date_swap(&mut self, time: Timestamp) {
-        // `Kept` must come just before the swap, so what is waiting to follow the changes still waits.
-        self.seal_changes();
-        self.time = self.time.max(time);
-        self.write_time();
     }
 
     fn write_time(&mut self) {
@@ -251,6 +260,7 @@ impl Outbox {
         self.due = None;
         self.last_write = now;
         (self.answer_bytes, self.rows_bytes, self.view_bytes) = (0, self.held_rows_bytes, 0);
+        (self.sample_bytes, self.frames) = (0, self.frames.wrapping_add(1));
         Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
     }
 
@@ -286,8 +296,8 @@ impl Outbox {
 
     /// How far behind the client is. The answers that it waits for have bounds of their own.
     pub(super) fn backlog(&self) -> usize {
-        self.len()
-            .saturating_sub(self.rows_bytes - self.held_rows_bytes + self.view_bytes)
+        let asked = self.rows_bytes - self.held_rows_bytes + self.view_bytes + self.sample_bytes;
+        self.len().saturating_sub(asked)
     }
 
     /// Whether this is the write that was last scheduled. If so, it is scheduled no more.
@@ -296,15 +306,25 @@ impl Outbox {
     }
 }
 
+fn take_room(taken: &mut usize, bytes: usize, room: usize) -> bool {
+    let has_room = bytes == 0 || *taken == 0 || *taken + bytes <= room;
+    *taken += if has_room { bytes } else { 0 };
+    has_room
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn at(position: u64, time_us: i64) -> Dated {
+        let (position, time) = (Position(position), Timestamp(time_us));
+        Dated { position, time }
+    }
+
     /// The steps that come before updates which are made at these times.
     fn steps(outbox: &mut Outbox, times_us: &[i64]) -> Vec<Option<u64>> {
         let step = |&time_us: &i64| {
-            outbox.time = Timestamp(time_us);
-            outbox.add(Position(outbox.position.0 + 1), QueryId(0), &[]);
+            outbox.add(at(outbox.position.0 + 1, time_us), QueryId(0), &[]);
             match wire::take(&mut &outbox.take_frame(Moment(0))?.joined()[..]) {
                 Ok(ServerMessage::Time { step_ms }) => Some(step_ms),
                 _ => None,
@@ -321,6 +341,37 @@ mod tests {
         outbox.start_timestamps();
         let told = steps(&mut outbox, &[5000, 5600, 6200, 1000, 56_900]);
         assert_eq!(told, [Some(5), None, Some(1), None, Some(50)]);
+    }
+
+    #[test]
+    fn the_time_of_a_swap_follows_all_that_was_waiting() {
+        let mut outbox = Outbox::default();
+        outbox.start_timestamps();
+        outbox.add(at(1, 5000), QueryId(0), &[]);
+        outbox.say(&ServerMessage::Sampled {
+            query: QueryId(1),
+            position: Position(1),
+            pieces: Bytes::new(),
+        });
+        outbox.say_swap(at(2, 9000), Some(Kept::default()), &ServerMessage::Pong);
+
+        let frame = outbox.take_frame(Moment(0)).unwrap();
+        let (frame, mut told) = (frame.joined(), Vec::new());
+        let mut rest = &frame[..];
+        while !rest.is_empty() {
+            told.push(wire::take::<ServerMessage>(&mut rest).unwrap());
+        }
+        assert!(matches!(
+            told[..],
+            [
+                ServerMessage::Time { step_ms: 5 },
+                ServerMessage::Update { .. },
+                ServerMessage::Sampled { .. },
+                ServerMessage::Time { step_ms: 4 },
+                ServerMessage::Kept(_),
+                ServerMessage::Pong
+            ]
+        ));
     }
 
     #[test]

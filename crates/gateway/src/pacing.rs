@@ -7,9 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reprise_actor::{LaneChange, LaneId, LaneRound, MovedFeed, Ticket, ToViews};
+use reprise_actor::{Dated, LaneChange, LaneId, LaneRound, MovedFeed, Ticket, ToViews};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, Position, Timestamp, WorldId};
+use reprise_types::{Moment, Position, WorldId};
 
 use super::Gateway;
 use super::outbox::Held;
@@ -29,8 +29,6 @@ pub(super) struct Lanes(Vec<Lane>);
 #[derive(Default)]
 pub(super) struct Lane {
     pub watchers: Watchers,
-    /// The world's time at the last changes that came in it.
-    pub time: Timestamp,
     /// The rest is kept only for a paced lane.
     position: Position,
     /// The connections for which something is held.
@@ -97,16 +95,15 @@ impl Rounds {
 
 impl Gateway {
     pub(super) fn on_round(&mut self, world: WorldId, round: &LaneRound) {
-        let &LaneRound { lane, position, .. } = round;
-        self.routes.get(world).lanes.get(lane).time = round.time;
+        let &LaneRound { lane, at, .. } = round;
         self.drop_overrun_watchers(world, lane, round.changes.overrun());
-        let mut slots = self.share_changes(world, lane, position, &round.changes);
+        let mut slots = self.share_changes(world, lane, at, &round.changes);
         if !round.is_paced {
             self.write_soon(world, std::mem::take(&mut slots), round.waiting_since);
         }
 
         let known = self.routes.get(world).lanes.get(lane);
-        known.position = position;
+        known.position = at.position;
         for ticket in std::mem::take(&mut known.holding) {
             match self.release_held(world, ticket) {
                 Some(slot) if !round.is_paced => self.hurry(slot),
@@ -204,7 +201,7 @@ impl Gateway {
         let LaneChange {
             ticket,
             lane,
-            position,
+            at,
             feeds,
         } = change;
         let slot = self.slot_of(ticket);
@@ -216,9 +213,9 @@ impl Gateway {
                     .for_each(|slot| self.close(slot, error.clone()));
             }
         };
-        self.routes.get(world).lanes.get(lane).position = position;
+        self.routes.get(world).lanes.get(lane).position = at.position;
         if let Some(slot) = slot {
-            self.renumber_feeds(slot, lane, position, &mut feeds);
+            self.renumber_feeds(slot, lane, at, &mut feeds);
             self.hurry(slot);
         }
         let unused = feeds.into_iter().map(|it| it.new).collect();
@@ -228,13 +225,7 @@ impl Gateway {
     }
 
     /// Has a view watch its feeds in their new lane, and leaves in `moved` those that it no longer has.
-    fn renumber_feeds(
-        &mut self,
-        slot: usize,
-        lane: LaneId,
-        position: Position,
-        moved: &mut Vec<MovedFeed>,
-    ) {
+    fn renumber_feeds(&mut self, slot: usize, lane: LaneId, at: Dated, moved: &mut Vec<MovedFeed>) {
         let connection = &mut self.connections[slot];
         let player = connection.player();
         player.pace.lane = Some(lane);
@@ -263,7 +254,7 @@ impl Gateway {
         if !missed.is_empty() {
             let delivery = connection.event_delivery();
             let missed = missed.iter().map(|(query, it)| (*query, &it[..]));
-            (connection.outbox).add_feeds(position, missed, delivery);
+            (connection.outbox).add_feeds(at, missed, delivery);
         }
         assert!(
             wanted.next().is_none(),

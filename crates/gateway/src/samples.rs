@@ -5,8 +5,10 @@
 //!
 //! A costly series delays no cheap one, since those of each size have rounds of their own. Within a size, players take [turns].
 
+mod delivery;
 mod turns;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Weak};
@@ -15,9 +17,9 @@ use reprise_actor::{SampleOutcome, SampleRequest, SampleRound, Samples, Ticket, 
 use reprise_limits::Principal;
 use reprise_query::{Digests, LiveQuery, Passage};
 use reprise_types::probe::reached;
-use reprise_types::protocol::ServerMessage;
-use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, WorldId};
+use reprise_types::{Error, ErrorCode, Moment, Position, QueryId, WorldId};
 
+pub(super) use self::delivery::Deliveries;
 use self::turns::Turns;
 use super::Gateway;
 use crate::limits::{
@@ -103,9 +105,32 @@ struct SampleWatcher {
     ticket: Ticket,
     query: QueryId,
     principal: Principal,
-    /// Where it was given its first rows. A round that was out then has older ones.
+    /// Where it was given its first rows, or its last sample. A round that was out then has older ones.
     since: Position,
     has_last: bool,
+    /// Which of its outbox's frames has its last sample.
+    frame: Option<u32>,
+    /// How many in a row have found no room there.
+    misses: u32,
+}
+
+impl SampleWatcher {
+    fn new(
+        subscription: Weak<()>,
+        (ticket, query, principal): (Ticket, QueryId, Principal),
+        since: Position,
+    ) -> Self {
+        Self {
+            subscription,
+            ticket,
+            query,
+            principal,
+            since,
+            has_last: false,
+            frame: None,
+            misses: 0,
+        }
+    }
 }
 
 impl Sampling {
@@ -117,7 +142,7 @@ impl Sampling {
     pub(super) fn add(
         &mut self,
         world: WorldId,
-        (ticket, id, principal): (Ticket, QueryId, Principal),
+        watcher: (Ticket, QueryId, Principal),
         query: LiveQuery,
         since: Position,
         now: Moment,
@@ -140,14 +165,8 @@ impl Sampling {
             unpaid_since: None,
         });
         let subscription = Subscription::default();
-        series.watchers.push(SampleWatcher {
-            subscription: Arc::downgrade(&subscription),
-            ticket,
-            query: id,
-            principal,
-            since,
-            has_last: false,
-        });
+        let watcher = SampleWatcher::new(Arc::downgrade(&subscription), watcher, since);
+        series.watchers.push(watcher);
         self.schedule(world);
         subscription
     }
@@ -310,13 +329,22 @@ impl Gateway {
         else {
             return;
         };
-        let mut outcomes = found.outcomes.into_iter();
-        for (turn, id) in taken {
+        let samples = self.sampling.of(world);
+        for &(turn, id) in &taken[found.outcomes.len()..] {
+            samples.queues[size].waiting.put_back(turn, id);
+        }
+        // A client's samples share its outbox, so those that it has been missing go first.
+        let mut outcomes = Vec::from_iter(taken.into_iter().zip(found.outcomes));
+        outcomes.sort_by_cached_key(|((_, id), _)| {
+            let watchers = samples
+                .series
+                .get(id)
+                .into_iter()
+                .flat_map(|it| &it.watchers);
+            Reverse(watchers.map(|it| it.misses).max())
+        });
+        for ((turn, id), outcome) in outcomes {
             let samples = self.sampling.of(world);
-            let Some(outcome) = outcomes.next() else {
-                samples.queues[size].waiting.put_back(turn, id);
-                continue;
-            };
             samples.queues[size].waiting.note_served(turn);
             let Some(mut series) = samples.series.remove(&id) else {
                 continue;
@@ -361,29 +389,6 @@ impl Gateway {
                 series.last = Some((position, digests));
             }
         }
-    }
-
-    /// It does not if the client has yet to read what it has been sent.
-    fn send_sample(&mut self, to: &SampleWatcher, position: Position, pieces: &Bytes) -> bool {
-        let (slot, room) = (
-            to.ticket.slot(),
-            self.process.config.tuning.client_backlog_bytes,
-        );
-        let connection = &mut self.connections[slot];
-        if connection.outbox.backlogged_since.is_some()
-            || !connection.outbox.take_room_for_rows(pieces.len(), room)
-        {
-            reached("node: a slow reader misses a sample");
-            return false;
-        }
-        let message = ServerMessage::Sampled {
-            query: to.query,
-            position,
-            pieces: pieces.clone(),
-        };
-        self.say(slot, &message);
-        self.connections[slot].count_unsent();
-        true
     }
 }
 

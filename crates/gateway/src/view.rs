@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use reprise_actor::{
-    Awaited, CatalogVersion, LaneId, Purpose, Switch, Ticket, ToViews, Watch, Watching,
+    Awaited, CatalogVersion, Dated, LaneId, Purpose, Switch, Ticket, ToViews, Watch, Watching,
 };
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
@@ -19,7 +19,7 @@ use reprise_types::{
 
 use super::Gateway;
 use super::planning::{Planning, work_for};
-use super::samples::Subscription;
+use super::samples::{Deliveries, Subscription};
 use super::world_route::Watcher;
 use crate::limits::{MAX_VIEW_INTRICACY, MAX_VIEW_PLAN_BYTES, MAX_WAITING_VIEW_CHANGES};
 
@@ -41,6 +41,7 @@ pub(super) struct View {
     unnoted: u32,
     /// Whether it goes on from rows that the client had already, which another copy may have given it.
     pub is_resumed: bool,
+    pub samples: Deliveries,
 }
 
 /// What is kept of a query.
@@ -299,6 +300,9 @@ impl Gateway {
             }
             Ok(true) => {
                 view.adding = draft.queries.iter().map(Planned::of).collect();
+                if draft.queries.iter().any(|it| it.sample_gap().is_some()) {
+                    view.samples.begin_replacing(&change.remove);
+                }
                 let awaited = Awaited::new(&self.process.unsent, player.principal);
                 let watch = Watch {
                     ticket,
@@ -358,29 +362,18 @@ impl Gateway {
         view.waiting_bytes -= bytes_of(&change, held.as_ref());
         let awaited = view.awaited.take();
         let request = change.request;
-        if let (Some(_), Ok(watching @ Watching { resumed: false, .. })) = (held, &result) {
-            let kept = Kept {
-                queries: watching.kept.iter().map(|&it| change.add[it].0).collect(),
-                has_every_event: watching.has_every_event,
-            };
-            self.connections[slot]
-                .outbox
-                .say(&ServerMessage::Kept(kept));
-        }
+        view.samples.end_change();
 
-        match result.map(|watching| self.swap(world, ticket, change, watching)) {
-            Ok(swap) => {
-                let position = swap.position;
-                let message = ServerMessage::Subscribed {
-                    request,
-                    result: Ok(swap),
-                };
-                let connection = &mut self.connections[slot];
-                if let Some(lane) = connection.player().pace.lane {
-                    let time = self.routes.get(world).lanes.get(lane).time;
-                    connection.outbox.date_swap(time);
-                }
-                connection.outbox.say_at(position, &message);
+        match result {
+            Ok(watching) => {
+                let kept = held.filter(|_| !watching.resumed).map(|_| Kept {
+                    queries: watching.kept.iter().map(|&it| change.add[it].0).collect(),
+                    has_every_event: watching.has_every_event,
+                });
+                let at = watching.at;
+                let result = Ok(self.swap(world, ticket, change, watching));
+                let message = ServerMessage::Subscribed { request, result };
+                self.connections[slot].outbox.say_swap(at, kept, &message);
                 self.hurry(slot);
             }
             Err(error) => {
@@ -402,7 +395,7 @@ impl Gateway {
         watching: Watching,
     ) -> Swap {
         let Watching {
-            position,
+            at: Dated { position, .. },
             read_at,
             catalog_version,
             lane,
@@ -430,6 +423,7 @@ impl Gateway {
         for query in change.remove {
             if let Some((feed, _)) = view.queries.remove(&query) {
                 watchers.remove(feed, Watcher { slot, query });
+                view.samples.forget(query);
                 released.push(feed);
             }
         }

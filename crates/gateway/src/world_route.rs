@@ -10,7 +10,9 @@ use reprise_api::Route;
 use reprise_metrics::Traffic;
 use reprise_query::{Catalog, FeedId};
 use reprise_types::upgrade::Standing;
-use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Trigger};
+use reprise_types::{
+    Error, ErrorCode, Identity, Moment, Position, QueryId, Signature, Timestamp, Trigger,
+};
 
 use super::admission::Admission;
 use super::lag::Lag;
@@ -52,7 +54,8 @@ pub(super) struct WorldRoute {
     pub is_reported_overloaded: bool,
     /// How far the changes that this gateway has been given go.
     pub position: Position,
-    /// When the prompt lane's time last moved.
+    /// The world's time there, and when that last moved.
+    pub time: Timestamp,
     pub time_heard_at: Moment,
     pub backlog: Backlog,
     pub traffic: Arc<Traffic>,

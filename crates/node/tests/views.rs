@@ -573,9 +573,9 @@ impl Rig {
             ToGateway::Switched(it) => {
                 return self.catalog = Some((it.catalog_version, it.catalog.clone()));
             }
-            ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
+            ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.at.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
-                Heard::ChangesAndReply(it.position)
+                Heard::ChangesAndReply(it.at.position)
             }
             ToGateway::Advanced(it) if !it.changes.overrun().is_empty() => return,
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Advance, CatalogVersion, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter, Reader,
-    ReplicatorEvent, SampleOutcome, SampleRound, Samples, Switch, ToExecutor, ToGateway,
+    Advance, CatalogVersion, Dated, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter,
+    Reader, ReplicatorEvent, SampleOutcome, SampleRound, Samples, Switch, ToExecutor, ToGateway,
     ToReplicator, ToViews, Watch,
 };
 use reprise_query::{Catalog, ChangeLog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
+use reprise_types::Moment;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, Position};
 
 use super::Place;
 use super::audit::FeedAudit;
@@ -24,7 +24,7 @@ use crate::limits::MAX_MERGED_BYTES;
 
 pub(super) struct Following {
     place: Place,
-    position: Position,
+    at: Dated,
     catalog_version: CatalogVersion,
     /// The catalog version in which `watches` began. Feeds outlive an upgrade.
     first_catalog_version: CatalogVersion,
@@ -55,17 +55,17 @@ impl Following {
         seed: u64,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let (catalog_version, position) = (published.catalog_version, published.position);
+        let (catalog_version, at) = (published.catalog_version, published.at);
         let news = || ToGateway::Catalog(catalog_version, published.catalog.clone());
         effects.extend(place.gateways().map(|gateway| place.tell(gateway, news())));
         Self {
-            watches: Watches::new(place.clone(), LaneId::PROMPT, position, seed),
+            watches: Watches::new(place.clone(), LaneId::PROMPT, at.position, seed),
             lanes: Lanes::new(place.clone(), published.read_limiter.meter().clone(), seed),
             queued: None,
             queued_changes: Vec::new(),
             queued_bytes: 0,
             place,
-            position,
+            at,
             catalog_version,
             first_catalog_version: catalog_version,
             rows: Rows::default(),
@@ -86,20 +86,23 @@ impl Following {
         passage: &Arc<Passage>,
         effects: &mut Vec<Effect>,
     ) {
-        (self.catalog_version, self.position) = (published.catalog_version, published.position);
+        (self.catalog_version, self.at) = (published.catalog_version, published.at);
         std::mem::replace(&mut self.catalog, published.catalog.clone()).audit();
         self.waiting.clear();
         self.laps.clear();
         self.last_changes = LastChanges::default();
-        let ended = self.watches.carry_over(passage, self.position).into_iter();
+        let ended = self
+            .watches
+            .carry_over(passage, self.at.position)
+            .into_iter();
         let ended = ended.map(|feed| (LaneId::PROMPT, feed));
         let switch = Arc::new(Switch {
             catalog_version: self.catalog_version,
-            position: self.position,
+            position: self.at.position,
             catalog: published.catalog.clone(),
             passage: passage.clone(),
             ended: ended
-                .chain(self.lanes.carry_over(passage, self.position))
+                .chain(self.lanes.carry_over(passage, self.at))
                 .collect(),
         });
         self.rows
@@ -117,7 +120,7 @@ impl Following {
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
-        self.watches.age(world_bytes, self.position, now);
+        self.watches.age(world_bytes, self.at.position, now);
         self.catalog.audit();
         let has_more = self.feed_audit.begin(self.watches.feeds());
         effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));
@@ -143,10 +146,9 @@ impl Following {
         let Some(mut ran) = self.queued.take() else {
             return;
         };
-        let (logs, from) = (std::mem::take(&mut self.queued_changes), self.position);
-        (self.position, self.queued_bytes) = (ran.position, 0);
-        self.lanes.time = ran.time;
-        self.last_changes.note(&logs, ran.position);
+        let (logs, from) = (std::mem::take(&mut self.queued_changes), self.at);
+        (self.at, self.queued_bytes) = (ran.at, 0);
+        self.last_changes.note(&logs, ran.at.position);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
         let tables = self.rows.follow(&logs, || {
@@ -159,8 +161,7 @@ impl Following {
         });
         let changes = tables.map(|tables| self.watches.advance(tables, &logs));
         let advance = Advance {
-            position: ran.position,
-            time: ran.time,
+            at: ran.at,
             waiting_since: ran.waiting_since,
             ran_for: ran.ran_for,
             changes: changes.unwrap_or_default(),
@@ -172,7 +173,7 @@ impl Following {
             .on_changes(&logs, ran.waiting_since, &mut self.watches, now, effects);
         logs.iter()
             .for_each(|log| self.watches.remember(log, effects));
-        (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
+        (self.watches).age(ran.world_bytes, ran.at.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
         let is_batching = self.place.process.waiting_writes.is_batching();
@@ -188,13 +189,7 @@ impl Following {
     }
 
     /// Those whom it was too costly to take `from` the last position to this one leave first, to be taken there by another lane.
-    fn hand_out(
-        &mut self,
-        from: Position,
-        advance: Advance,
-        now: Moment,
-        effects: &mut Vec<Effect>,
-    ) {
+    fn hand_out(&mut self, from: Dated, advance: Advance, now: Moment, effects: &mut Vec<Effect>) {
         if !advance.changes.overrun().is_empty() {
             let views = self.watches.evict(advance.changes.overrun(), effects);
             self.lanes.take_evicted(views, from, now, effects);
@@ -230,7 +225,7 @@ impl Following {
 
     /// A view that began elsewhere may have a wrong copy's rows in it.
     pub(super) fn on_invalidate_views(&mut self, effects: &mut Vec<Effect>) {
-        self.watches.doubt(self.position);
+        self.watches.doubt(self.at.position);
         let place = &self.place;
         effects.extend(
             place
@@ -297,7 +292,7 @@ impl Following {
     fn sample(&mut self, round: SampleRound, now: Moment) -> Effect {
         // A query's feed keeps its tables in the mirror, but the last of its watchers may have gone since it was due.
         let is_current = round.catalog_version == self.catalog_version;
-        let is_due = |it: &_| is_current && self.last_changes.is_due(it, self.position);
+        let is_due = |it: &_| is_current && self.last_changes.is_due(it, self.at.position);
         let mut are_due = Vec::from_iter(round.requests.iter().map(is_due));
         for (is_due, request) in are_due.iter_mut().zip(&round.requests) {
             *is_due = *is_due && self.rows.has_all(request.query.tables());
@@ -306,14 +301,14 @@ impl Following {
             return self.pass_on(Samples {
                 gateway: round.gateway,
                 number: round.number,
-                position: self.position,
+                position: self.at.position,
                 outcomes: are_due.iter().map(|_| SampleOutcome::Skipped).collect(),
             });
         };
         let sampler = Sampler {
             place: self.place.clone(),
             tables: tables.clone(),
-            position: self.position,
+            position: self.at.position,
             catalog: self.catalog.clone(),
             read_limiter: self.read_limiter.clone(),
             secret: self.seed,
@@ -329,7 +324,7 @@ impl Following {
     fn do_slice(&mut self, effects: &mut Vec<Effect>) {
         if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-            let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
+            let reader = Reader::new(world, tables, self.at, self.catalog_version, tuning);
             effects.extend(self.watches.do_slice(&reader));
             self.watches.tell_of_displaced(effects);
         }
@@ -343,14 +338,13 @@ impl Following {
         let changes = tables.and_then(|tables| self.watches.bind_new(tables));
         if let Some(changes) = changes.filter(|it| !it.is_empty()) {
             let advance = Advance {
-                position: self.position,
-                time: self.lanes.time,
+                at: self.at,
                 waiting_since: now,
                 ran_for: Default::default(),
                 changes,
                 notices: Default::default(),
             };
-            self.hand_out(self.position, advance, now, effects);
+            self.hand_out(self.at, advance, now, effects);
         }
     }
 
@@ -369,7 +363,7 @@ impl Following {
             return;
         };
         let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-        let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
+        let reader = Reader::new(world, tables, self.at, self.catalog_version, tuning);
         let watches = &mut self.watches;
         match request {
             ToViews::Watch(watch) => {
@@ -407,7 +401,7 @@ impl Following {
         let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
         let prompt = Prompt {
             watches: &mut self.watches,
-            reader: &Reader::new(world, tables, self.position, self.catalog_version, tuning),
+            reader: &Reader::new(world, tables, self.at, self.catalog_version, tuning),
             read_limiter: &self.read_limiter,
         };
         self.lanes.poll(prompt, is_draining, now, effects);
@@ -436,7 +430,7 @@ impl Following {
     pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
         if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-            let reader = Reader::new(world, tables, self.position, self.catalog_version, tuning);
+            let reader = Reader::new(world, tables, self.at, self.catalog_version, tuning);
             self.watches.resume(&reader, effects);
         }
         self.watches.tell_of_displaced(effects);

@@ -210,8 +210,7 @@ impl ViewActor {
             (FromExecutor::Ran(ran), Some(following)) => following.on_ran(ran, now, effects),
             (FromExecutor::Ran(ran), None) => {
                 let advance = Advance {
-                    position: ran.position,
-                    time: ran.time,
+                    at: ran.at,
                     waiting_since: ran.waiting_since,
                     ran_for: ran.ran_for,
                     changes: Default::default(),

@@ -131,7 +131,7 @@ mod tests {
     use std::time::Duration;
 
     use reprise_store::Store;
-    use reprise_types::{Field, Index, Position, Schema, Table, TableKind, Type, Visibility};
+    use reprise_types::{Field, Index, Schema, Table, TableKind, Type, Visibility};
 
     use super::*;
 
@@ -171,8 +171,7 @@ mod tests {
         let ran = Ran {
             changes: Arc::default(),
             notices: Vec::new(),
-            position: Position(1),
-            time: Default::default(),
+            at: Default::default(),
             waiting_since: rows.spared_until + wait,
             ran_for: Duration::ZERO,
             world_bytes: store.tables().logical_bytes() as usize,

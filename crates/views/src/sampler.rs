@@ -79,7 +79,7 @@ impl Sampler {
     /// Adds what it has cost to `spent`.
     fn take(&self, request: &SampleRequest, most_rows: usize, spent: &mut usize) -> SampleOutcome {
         let tuning = &self.place.process.config.tuning;
-        let permit = |&it| Some((it, self.read_limiter.permit_quietly(it, tuning, self.now)?));
+        let permit = |&it| Some((it, self.read_limiter.permit_sample(it, tuning, self.now)?));
         let Some((payer, permit)) = request.payers.iter().find_map(permit) else {
             return SampleOutcome::Unpaid;
         };

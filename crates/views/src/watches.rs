@@ -398,7 +398,7 @@ impl Watches {
         };
         let restoring = Restoring::of(&watch);
         let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
-        let loading = Loading::new(watch, feeds, reader.position, load.past.is_some());
+        let loading = Loading::new(watch, feeds, reader.at.position, load.past.is_some());
 
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_for_a_job).then(inline).flatten() {
@@ -581,8 +581,8 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Watching {
         Watching {
-            position: reader.position,
-            read_at: reader.position,
+            at: reader.at,
+            read_at: reader.at.position,
             catalog_version: reader.catalog_version,
             lane: self.lane,
             resumed: true,

@@ -35,13 +35,14 @@ impl Running {
         self.catalog_version.publishes += 1;
         self.add_predicates(&catalog);
 
+        let at = self.at();
         let (changes, events) = (&mut self.output.changes, &mut self.output.events);
         let is_written = |table: TableId| {
             changes.iter().any(|it| it.table == table) || events.iter().any(|it| it.table == table)
         };
         let published = Arc::new(Published {
             catalog_version: self.catalog_version,
-            position: self.world.position(),
+            at,
             catalog,
             tables: self.world.tables().clone(),
             passage: plan.map(|plan| Arc::new(Passage::new(&plan, is_written))),

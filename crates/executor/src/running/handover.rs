@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Done, Effect, FromExecutor, GatewayId, Ran, Ticket, ToGateway, ViewActorId, ViewEvent,
+    Dated, Done, Effect, FromExecutor, GatewayId, Ran, Ticket, ToGateway, ViewActorId, ViewEvent,
 };
 use reprise_query::ChangeLog;
 use reprise_types::Moment;
@@ -76,14 +76,21 @@ impl Running {
             let ran = Ran {
                 changes: changes.clone(),
                 notices,
-                position: self.world.position(),
-                time: self.world.time(),
+                at: self.at(),
                 waiting_since,
                 ran_for,
                 world_bytes: self.world.tables().logical_bytes() as usize,
                 undone_bytes: self.world.tables().undone_bytes(),
             };
             effects.push(self.tell_view_actor(actor, FromExecutor::Ran(ran)));
+        }
+    }
+
+    /// Where the world stands.
+    pub(super) fn at(&self) -> Dated {
+        Dated {
+            position: self.world.position(),
+            time: self.world.time(),
         }
     }
 

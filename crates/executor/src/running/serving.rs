@@ -136,7 +136,7 @@ impl Running {
         let reader = Reader::new(
             world,
             tables,
-            position,
+            self.at(),
             self.catalog_version,
             &config.tuning,
         );

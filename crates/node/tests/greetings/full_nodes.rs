@@ -100,8 +100,7 @@ impl Desk {
 /// Changes that come at `ms`, having queued and run for so long.
 fn advance(ms: i64, queued_ms: i64, ran_ms: u32) -> Advance {
     Advance {
-        position: Position(1),
-        time: Default::default(),
+        at: Default::default(),
         waiting_since: Moment((ms - queued_ms - i64::from(ran_ms)) * 1000),
         ran_for: Duration::from_millis(ran_ms.into()),
         changes: Default::default(),

@@ -5,6 +5,7 @@
 //! 7 and 8). Everything that any client is told is then compared with what is recorded here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use reprise_directory as directory;
@@ -77,6 +78,8 @@ pub(crate) struct History {
 struct Checkpoint {
     state: State,
     hashes: Hashes,
+    /// The world's time when it first came to this position.
+    time: Timestamp,
 }
 
 impl History {
@@ -114,13 +117,17 @@ impl History {
     }
 
     fn new(name: String, replay: World, model: Option<Model>) -> Self {
-        let (state, hashes) = (State::default(), replay.hashes());
+        let first = Checkpoint {
+            state: State::default(),
+            hashes: replay.hashes(),
+            time: Timestamp::default(),
+        };
         Self {
             name,
             model,
             replay,
             entries: Vec::new(),
-            checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
+            checkpoints: [(Position(0), first)].into(),
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
@@ -200,6 +207,12 @@ impl History {
 
     pub(crate) fn hashes_at(&self, position: Position) -> Option<Hashes> {
         Some(self.checkpoints.get(&position)?.hashes)
+    }
+
+    /// The times that the world had while it stood at a position.
+    pub(crate) fn times_at(&self, position: Position) -> RangeInclusive<Timestamp> {
+        let mut times = self.checkpoints.range(position..).map(|it| it.1.time);
+        times.next().unwrap_or(self.time())..=times.next().unwrap_or(self.time())
     }
 
     /// Whether the log has two nodes' word for the right hashes after this very entry.
@@ -370,8 +383,13 @@ impl History {
             self.listings.note(self.position(), self.replay.tables());
             self.unread.append(&mut output.changes);
         }
-        let hashes = self.replay.hashes();
-        (self.checkpoints).insert(self.position(), Checkpoint { state, hashes });
+        let earlier = self.checkpoints.get(&self.position());
+        let checkpoint = Checkpoint {
+            state,
+            hashes: self.replay.hashes(),
+            time: earlier.map_or(self.time(), |it| it.time),
+        };
+        self.checkpoints.insert(self.position(), checkpoint);
         Ok(())
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct ViewCheck {
     /// Where the view stood, and its queries, when it was last checked.
     position: Position,
     queries: Vec<String>,
+    /// The same for those that have `EVERY`.
+    sampled_at: BTreeMap<String, Position>,
 }
 
 /// How the queries that have `EVERY` are judged, each of which has a position of its own.
@@ -48,6 +50,7 @@ impl ViewCheck {
             meanings: BTreeMap::new(),
             position: Position::default(),
             queries: Vec::new(),
+            sampled_at: BTreeMap::new(),
         }
     }
 
@@ -79,7 +82,47 @@ impl ViewCheck {
         missed_events: bool,
         history: &History,
     ) -> Checked {
+        self.samples_go_forward(core)?;
+        self.time_is_true(core, history)?;
         self.moved(core, &events_of(core), missed_events, history)
+    }
+
+    fn samples_go_forward(&mut self, core: &Core) -> Checked {
+        let results = core.cache().results();
+        let now = results.filter_map(|it| Some((it.sql().to_owned(), it.sampled_at()?)));
+        let before = std::mem::replace(&mut self.sampled_at, now.collect());
+        for (sql, position) in &self.sampled_at {
+            let before = before.get(sql).unwrap_or(position);
+            require!(
+                OnlyForward,
+                position >= before,
+                "`{sql}` goes from position {before} back to {position}"
+            );
+        }
+        Ok(())
+    }
+
+    /// An update is never dated after its position. Nor is a load dated before it, or a change before the last update.
+    fn time_is_true(&self, core: &Core, history: &History) -> Checked {
+        let Some(time) = core.clock().updated_at() else {
+            return Ok(());
+        };
+        let (position, times) = (core.position(), history.times_at(core.position()));
+        let is_new = |(_, sql): (_, &str)| !self.queries.iter().any(|it| it == sql);
+        let least_ms = match core.view().any(is_new) {
+            true => times.start().0 / 1000,
+            false if core.cache().changes().next().is_some() && core.view().next().is_some() => {
+                history.times_at(self.position).start().0 / 1000
+            }
+            false => 0,
+        };
+        require!(
+            TrueViews,
+            time <= *times.end() && time.0 / 1000 >= least_ms,
+            "an update to position {position} of {} is dated {time:?}, and the world had {times:?}",
+            history.name
+        );
+        Ok(())
     }
 
     /// Promise 9, as a call that ran at `position` is answered. The reply alone may have moved the

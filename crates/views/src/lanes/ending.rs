@@ -43,7 +43,7 @@ impl Lanes {
                 effects.push(self.place.tell_of_lane(LaneChange {
                     ticket,
                     lane: id,
-                    position: lane.position,
+                    at: lane.at,
                     feeds: Err(ErrorCode::Throttled.because(TOO_FAR_BEHIND)),
                 }));
             }

@@ -20,9 +20,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use reprise_actor::metrics::{CopyMeter, LaneUse};
-use reprise_actor::{Effect, GatewayId, LaneId, ReadLimiter, Reader, Ticket, ToViews};
+use reprise_actor::{Dated, Effect, GatewayId, LaneId, ReadLimiter, Reader, Ticket, ToViews};
 use reprise_query::{ChangeLog, FeedId, Hurry, Passage};
-use reprise_types::{Moment, Position, TableId, Timestamp};
+use reprise_types::{Moment, TableId};
 
 use self::load::{PromptLoad, Window, costliest};
 pub(crate) use self::round::Request;
@@ -35,8 +35,6 @@ use crate::limits::{
 use crate::watches::Watches;
 
 pub(crate) struct Lanes {
-    /// The world's time at the prompt lane's position, which is where every round goes to.
-    pub(crate) time: Timestamp,
     place: Place,
     seed: u64,
     others: BTreeMap<LaneId, Lane>,
@@ -63,7 +61,7 @@ struct Lane {
     /// Where that job leaves them.
     outcome: Arc<Mutex<Option<Outcome>>>,
     /// Where it stands once its latest round has ended.
-    position: Position,
+    at: Dated,
     inbox: Inbox,
     /// When the first of the inbox's changes was handed to the executor.
     waiting_since: Option<Moment>,
@@ -93,7 +91,6 @@ impl Lanes {
     pub(crate) fn new(place: Place, meter: Arc<CopyMeter>, seed: u64) -> Self {
         meter.lanes.set(place.id, LaneUse::default());
         Self {
-            time: Timestamp::default(),
             place,
             seed,
             others: BTreeMap::new(),
@@ -221,7 +218,7 @@ impl Lanes {
             if is_due {
                 lane.hurry.set(self.is_switch_late);
                 let is_paced = lane.sends_much || now < self.paced_until;
-                let round = lane.next_round(id, &self.place, self.seed, &prompt, self.time, now);
+                let round = lane.next_round(id, &self.place, self.seed, &prompt, now);
                 effects.push(lane.begin(Round { is_paced, ..round }, prompt.watches));
             }
         }
@@ -247,22 +244,18 @@ impl Lanes {
     }
 
     /// As [`Watches::carry_over`], for lanes that [are current](Lane::is_current).
-    pub(crate) fn carry_over(
-        &mut self,
-        passage: &Passage,
-        position: Position,
-    ) -> Vec<(LaneId, FeedId)> {
+    pub(crate) fn carry_over(&mut self, passage: &Passage, at: Dated) -> Vec<(LaneId, FeedId)> {
         let mut ended = Vec::new();
         for (&id, lane) in &mut self.others {
             let watches = lane.watches.as_mut().expect("its round has ended");
             ended.extend(
                 watches
-                    .carry_over(passage, position)
+                    .carry_over(passage, at.position)
                     .into_iter()
                     .map(|it| (id, it)),
             );
             lane.inbox.requests.clear();
-            lane.position = position;
+            lane.at = at;
         }
         ended
     }
@@ -275,13 +268,13 @@ impl Lanes {
 }
 
 impl Lane {
-    fn new(place: &Place, id: LaneId, position: Position, seed: u64) -> Self {
-        let watches = Box::new(Watches::new(place.clone(), id, position, seed));
+    fn new(place: &Place, id: LaneId, at: Dated, seed: u64) -> Self {
+        let watches = Box::new(Watches::new(place.clone(), id, at.position, seed));
         Self {
             hurry: watches.feeds().hurry().clone(),
             watches: Some(watches),
             outcome: Arc::default(),
-            position,
+            at,
             inbox: Inbox::default(),
             waiting_since: None,
             members: BTreeSet::new(),
@@ -323,7 +316,6 @@ impl Lane {
         place: &Place,
         seed: u64,
         prompt: &Prompt<'_>,
-        time: Timestamp,
         now: Moment,
     ) -> Round {
         let reader = prompt.reader;
@@ -339,9 +331,8 @@ impl Lane {
             seed,
             read_limiter: prompt.read_limiter.clone(),
             catalog_version: reader.catalog_version,
-            from: std::mem::replace(&mut self.position, reader.position),
-            to: reader.position,
-            time,
+            from: std::mem::replace(&mut self.at, reader.at),
+            to: reader.at,
             tables: reader.tables.clone(),
             gateways: self.writing.iter().copied().collect(),
             waiting_since: self.waiting_since.take().unwrap_or(now),

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_actor::metrics::CopyMeter;
-use reprise_actor::{Effect, LaneChange, LaneId, Ticket, ToGateway};
+use reprise_actor::{Dated, Effect, LaneChange, LaneId, Ticket, ToGateway};
 use reprise_query::{Budget, Holdings, Past};
+use reprise_types::Moment;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, Position};
 
 use super::load::{allowance, budget, costliest, per_second};
 use super::{Lane, Lanes, Prompt, Request};
@@ -35,7 +35,7 @@ impl Lanes {
         let Some(id) = lightest.map(|(&id, _)| id).or_else(|| self.free_id()) else {
             return;
         };
-        let new = || Lane::new(&self.place, id, prompt.reader.position, self.seed);
+        let new = || Lane::new(&self.place, id, prompt.reader.at, self.seed);
         let lane = self.others.entry(id).or_insert_with(new);
         if !lane.is_ready() {
             return;
@@ -49,12 +49,12 @@ impl Lanes {
         }
     }
 
-    /// Takes views that stand at `position`, before the changes that come next. They may need seconds for
+    /// Takes views that stand `at` a position before the changes that come next. They may need seconds for
     /// those, so they get a new lane if there is one, and else the slowest.
     pub(crate) fn take_evicted(
         &mut self,
         mut views: Vec<Holdings>,
-        position: Position,
+        at: Dated,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) {
@@ -76,7 +76,7 @@ impl Lanes {
             .expect("an id that is not free is in use");
         for view in views {
             reached("views: a watcher is too costly for one batch");
-            let new = || Lane::new(&self.place, id, position, self.seed);
+            let new = || Lane::new(&self.place, id, at, self.seed);
             let lane = self.others.entry(id).or_insert_with(new);
             let ticket = lane.take(view, &self.place, effects);
             lane.evicted.insert(ticket, now + LEAST_STAY);
@@ -105,7 +105,7 @@ impl Lanes {
             let is_full = lane.matching_rate > allowance(budget, cost, window, tuning);
             match free_id.filter(|_| is_full && costs.len() > 1) {
                 Some(free_id) => {
-                    let mut new = Lane::new(&self.place, free_id, lane.position, self.seed);
+                    let mut new = Lane::new(&self.place, free_id, lane.at, self.seed);
                     lane.divide(&mut new, costs, &self.place, effects);
                     self.others.insert(free_id, new);
                 }
@@ -240,13 +240,13 @@ impl Lane {
             };
             if let Some(feeds) = prompt.watches.adopt_if_allowed(&holdings, missed).map(Ok) {
                 reached("views: a paced watcher is prompt again");
-                let (lane, position) = (LaneId::PROMPT, prompt.reader.position);
+                let (lane, at) = (LaneId::PROMPT, prompt.reader.at);
                 let ticket = leave(&holdings, place, effects);
                 self.members.remove(&ticket);
                 effects.push(place.tell_of_lane(LaneChange {
                     ticket,
                     lane,
-                    position,
+                    at,
                     feeds,
                 }));
             }
@@ -266,11 +266,11 @@ impl Lane {
         busy.extend(self.evicted.keys());
         let is_empty = |it: &Ticket| watches.feeds().watcher(it.0).is_none() && !busy.contains(it);
         for ticket in self.members.extract_if(.., is_empty) {
-            let (lane, position, feeds) = (LaneId::PROMPT, prompt.reader.position, Ok(Vec::new()));
+            let (lane, at, feeds) = (LaneId::PROMPT, prompt.reader.at, Ok(Vec::new()));
             effects.push(place.tell_of_lane(LaneChange {
                 ticket,
                 lane,
-                position,
+                at,
                 feeds,
             }));
         }

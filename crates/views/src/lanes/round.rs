@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_actor::{
-    CatalogVersion, Effect, FirstRows, GatewayId, LaneChange, LaneId, LaneRound, ReadLimiter,
-    Reader, Ticket, ToGateway, Unloaded, Watch,
+    CatalogVersion, Dated, Effect, FirstRows, GatewayId, LaneChange, LaneId, LaneRound,
+    ReadLimiter, Reader, Ticket, ToGateway, Unloaded, Watch,
 };
 use reprise_query::{ChangeLog, FeedId, Holdings};
 use reprise_store::Tables;
 use reprise_types::probe::reached;
-use reprise_types::{Bytes, ErrorCode, Moment, Position, Timestamp};
+use reprise_types::{Bytes, ErrorCode, Moment};
 
 use crate::Place;
 use crate::audit::FeedAudit;
@@ -40,10 +40,8 @@ pub(super) struct Round {
     pub(super) place: Place,
     pub(super) lane: LaneId,
     pub(super) catalog_version: CatalogVersion,
-    pub(super) from: Position,
-    pub(super) to: Position,
-    /// The world's time at `to`.
-    pub(super) time: Timestamp,
+    pub(super) from: Dated,
+    pub(super) to: Dated,
     /// As they are at `to`.
     pub(super) tables: Tables,
     /// Those that have any of the lane's watchers.
@@ -131,8 +129,7 @@ impl Round {
         }
         let round = Arc::new(LaneRound {
             lane: self.lane,
-            position: self.to,
-            time: self.time,
+            at: self.to,
             changes,
             waiting_since: self.waiting_since,
             is_paced: self.is_paced,
@@ -177,7 +174,7 @@ impl Round {
         &self,
         view: &Holdings,
         missed: Option<Vec<Bytes>>,
-        position: Position,
+        at: Dated,
         watches: &mut Watches,
     ) -> Effect {
         let missed = missed
@@ -185,7 +182,7 @@ impl Round {
         self.place.tell_of_lane(LaneChange {
             ticket: Ticket(view.watcher.connection),
             lane: self.lane,
-            position,
+            at,
             feeds: missed.map(|it| watches.adopt(view, it)),
         })
     }
