@@ -30,6 +30,11 @@ None was timed. They were judged by what they would get wrong.
 | List a rule's variants, and leave the list open at its end | It would then be no list, and an index that starts with the enum could not be narrowed by its next column |
 | Keep a sample if its new result has the same columns | A shared series runs as any one of its watchers, so a table that had gained a rule would leak |
 
+## A wrong guess
+
+The text's viewer was first taken to matter whenever a rule had a subquery or named `:caller`. Under `stage <> 'Draft' OR zone NOT IN (SELECT …)` each player then had a feed of their own, and [the 129th was refused](../bugs/queries/B9921-open-rule-unshares-feeds.md).
+The binder now records what `:caller` came to. A player keeps their own identity only if it was bound as a value, or if a test of it came out otherwise than for a fixed stand-in.
+
 ## What it costs
 
 Planning fills one more small list. Under a rule such as `stage <> 'Draft'`, two spellings of one query no longer share a feed, though all players with the same text still do.

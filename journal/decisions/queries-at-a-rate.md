@@ -44,7 +44,7 @@ The simulator found that in its twentieth seed. The result's description now end
 
 - **It adds nothing to what a player may ask.** Arithmetic and `LEFT JOIN` are still an administrator's, and no one has `EXISTS` or a subquery with totals. So four shapes of the `queries` benchmark are refused even with a rate.
   Reports were not written to keep hidden rows out of their cost, so giving them to players needs the tests of secrecy first.
-- A result's position rises on one connection. After a move to a node that is behind, it can go back by that node's lag.
+- A result's position was thought to rise on one connection, and to go back after a move to a node that is behind. [Both were wrong](../bugs/queries/B8503-refresh-takes-a-sample-back.md).
 - Each gateway runs its own series, so a node with four runs a shared query four times.
 - The first sample after a load sends all the rows again, since the load's hashes are not kept.
 

@@ -2,7 +2,7 @@
 
 No acknowledged call was lost or doubled, and no client was shown a wrong row. **One promise was broken:** a position went down after a restore from the last release's archive. That is [B7001](../bugs/backups/B7001-position-after-an-older-archive.md), and it is fixed.
 
-- A load of a view can be dated later than its position. That stays, and TIME-17 says so.
+- A load of a view can be dated later than its position. That stayed, and TIME-17 was changed to say so. [It has since been fixed](../bugs/queries/K8-9-sample-has-a-later-time.md).
 - Three runs missed on starved cores. Each held when its seed was played once more on cores of its own.
 - LIVE-20 promises less than before: see [the list](#the-list).
 

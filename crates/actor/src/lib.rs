@@ -83,7 +83,7 @@ pub use request::{
     RestoreRequest, TokenRequest, Until,
 };
 pub use rope::Rope;
-pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples};
+pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples, SightCheck};
 pub use status::{
     ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, HelloPolicy, OUT_OF_ROOM, Remains,
     Role, Status,

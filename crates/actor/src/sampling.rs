@@ -28,6 +28,17 @@ pub struct SampleRequest {
     pub last: Option<(Position, Digests)>,
     /// Whether some other has not.
     pub wants_whole: bool,
+    /// Set if it has come before its time, and is to run only if its player has lost sight of a row.
+    pub check: Option<SightCheck>,
+}
+
+/// What is needed to find that out.
+#[derive(Clone, Copy)]
+pub struct SightCheck {
+    /// Until when no watcher had a row that they could not see.
+    pub since: Position,
+    /// If it takes more rows than this, the query is run instead.
+    pub most_rows: usize,
 }
 
 /// What came of a round.
@@ -44,6 +55,8 @@ pub struct Samples {
 pub enum SampleOutcome {
     /// None of its tables has changed.
     Skipped,
+    /// Its player has lost sight of no row since this position.
+    InSight(Position),
     /// All of its watchers have been reading too much, so it is still due.
     Unpaid,
     /// It was run.

@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Weak};
 
-use reprise_actor::{SampleOutcome, SampleRequest, SampleRound, Samples, Ticket, ToViews};
+use reprise_actor::{
+    SampleOutcome, SampleRequest, SampleRound, Samples, SightCheck, Ticket, ToViews,
+};
 use reprise_limits::Principal;
 use reprise_query::{Digests, LiveQuery, Passage};
 use reprise_types::probe::reached;
@@ -24,7 +26,7 @@ use self::turns::Turns;
 use super::Gateway;
 use crate::limits::{
     LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES,
-    SAMPLE_TURN_ROWS, UNPAID_SAMPLE_RETRY_US,
+    SAMPLE_TURN_ROWS, SIGHT_CHECK_GAP, SIGHT_CHECK_ROWS, UNPAID_SAMPLE_RETRY_US,
 };
 
 /// A view has one for each such query, and drops it to be sent no more.
@@ -69,6 +71,8 @@ struct Series {
     /// How often it has been due. Its watchers take turns to pay.
     turns: usize,
     due_at: Moment,
+    /// When its rate next has it run. If it is due before that, that is for a [check](SightCheck).
+    run_at: Moment,
     /// What its last run cost, or the least that its next will.
     rows: usize,
     /// Since when none of its watchers has been able to pay for it.
@@ -91,12 +95,28 @@ impl Series {
                 return Moment((now.0 / UNPAID_SAMPLE_RETRY_US + 1) * UNPAID_SAMPLE_RETRY_US);
             }
             &SampleOutcome::Taken { rows, .. } => self.rows = rows,
-            SampleOutcome::Skipped | SampleOutcome::Failed(_) => {}
+            SampleOutcome::Skipped | SampleOutcome::InSight(_) | SampleOutcome::Failed(_) => {}
         }
         self.unpaid_since = None;
         let gap = self.query.sample_gap().expect("it has a rate");
-        // One that is late does not make up for it, and still leaves half a gap.
-        (self.due_at + gap).max(now + gap / 2)
+        if self.due_at >= self.run_at {
+            // One that is late does not make up for it, and still leaves half a gap.
+            self.run_at = (self.due_at + gap).max(now + gap / 2);
+        }
+        self.next_due(now)
+    }
+
+    fn next_due(&self, now: Moment) -> Moment {
+        match self.query.ruled_tables() {
+            [] => self.run_at,
+            _ => self.run_at.min(now + SIGHT_CHECK_GAP),
+        }
+    }
+
+    fn check(&self) -> Option<SightCheck> {
+        let since = self.watchers.iter().map(|it| it.in_sight_at).min()?;
+        let most_rows = self.rows + SIGHT_CHECK_ROWS;
+        (self.due_at < self.run_at).then_some(SightCheck { since, most_rows })
     }
 }
 
@@ -107,6 +127,8 @@ struct SampleWatcher {
     principal: Principal,
     /// Where it was given its first rows, or its last sample. A round that was out then has older ones.
     since: Position,
+    /// The last position at which it is known to have had only rows that it could see.
+    in_sight_at: Position,
     has_last: bool,
     /// Which of its outbox's frames has its last sample.
     frame: Option<u32>,
@@ -118,7 +140,7 @@ impl SampleWatcher {
     fn new(
         subscription: Weak<()>,
         (ticket, query, principal): (Ticket, QueryId, Principal),
-        since: Position,
+        [in_sight_at, since]: [Position; 2],
     ) -> Self {
         Self {
             subscription,
@@ -126,6 +148,7 @@ impl SampleWatcher {
             query,
             principal,
             since,
+            in_sight_at,
             has_last: false,
             frame: None,
             misses: 0,
@@ -138,34 +161,37 @@ impl Sampling {
         self.next_rounds.first().map(|it| it.0)
     }
 
-    /// Adds a watcher whose view has been given the query at that position.
+    /// Adds a watcher. Their rows are no older than the first position, and their view has the query from the second.
     pub(super) fn add(
         &mut self,
         world: WorldId,
         watcher: (Ticket, QueryId, Principal),
         query: LiveQuery,
-        since: Position,
+        positions: [Position; 2],
         now: Moment,
     ) -> Subscription {
         let samples = self.worlds.entry(world).or_default();
         samples.sweep_if_due();
-        let series = *samples.ids.entry(query.clone()).or_insert_with(|| {
+        let id = *samples.ids.entry(query.clone()).or_insert_with(|| {
             self.issued += 1;
-            let gap = query.sample_gap().expect("it has a rate");
-            samples.due.insert((now + gap, self.issued));
             self.issued
         });
-        let series = samples.series.entry(series).or_insert_with(|| Series {
-            query,
-            watchers: Vec::new(),
-            last: None,
-            turns: 0,
-            due_at: now,
-            rows: 0,
-            unpaid_since: None,
+        let series = samples.series.entry(id).or_insert_with(|| {
+            let series = Series {
+                run_at: now + query.sample_gap().expect("it has a rate"),
+                query,
+                watchers: Vec::new(),
+                last: None,
+                turns: 0,
+                due_at: now,
+                rows: 0,
+                unpaid_since: None,
+            };
+            samples.due.insert((series.next_due(now), id));
+            series
         });
         let subscription = Subscription::default();
-        let watcher = SampleWatcher::new(Arc::downgrade(&subscription), watcher, since);
+        let watcher = SampleWatcher::new(Arc::downgrade(&subscription), watcher, positions);
         series.watchers.push(watcher);
         self.schedule(world);
         subscription
@@ -270,6 +296,7 @@ impl WorldSamples {
                 payers,
                 last: series.last.clone(),
                 wants_whole: series.watchers.iter().any(|it| !it.has_last),
+                check: series.check(),
             });
             taken.push((turn, id));
         }
@@ -363,6 +390,11 @@ impl Gateway {
         let watchers = series.watchers.iter_mut().filter(is_there);
         match outcome {
             SampleOutcome::Skipped | SampleOutcome::Unpaid | SampleOutcome::TooLarge => {}
+            SampleOutcome::InSight(since) => {
+                for watcher in watchers.filter(|it| it.in_sight_at >= since) {
+                    watcher.in_sight_at = position.max(watcher.in_sight_at);
+                }
+            }
             SampleOutcome::Failed(error) => {
                 // Each then restores its view, and is told which query cannot be in it.
                 let error = no_longer_possible(&error);
@@ -384,6 +416,9 @@ impl Gateway {
                     };
                     if let Some(pieces) = pieces {
                         watcher.has_last = self.send_sample(watcher, position, pieces);
+                    }
+                    if watcher.has_last {
+                        watcher.in_sight_at = position;
                     }
                 }
                 series.last = Some((position, digests));
@@ -448,7 +483,7 @@ mod tests {
                 catalog.live(&sql, player).unwrap(),
                 (Ticket(id), QueryId(0), player.into()),
             );
-            subscriptions.push(sampling.add(WORLD, watcher, query, Position(0), Moment(0)));
+            subscriptions.push(sampling.add(WORLD, watcher, query, [Position(0); 2], Moment(0)));
             sampling.of(WORLD).series.get_mut(&id).unwrap().rows = rows;
         }
         sampling

@@ -435,7 +435,9 @@ impl Gateway {
             tables.push(planned.source.announce(query, read_at, &mut rows));
             if let Source::Sampled(live, subscription) = &mut planned.source {
                 let (watcher, live) = ((ticket, query, principal), live.clone());
-                *subscription = Some(self.sampling.add(world, watcher, live, position, self.now));
+                // A view that is resumed keeps rows of any age.
+                let positions = [if resumed { Position(0) } else { read_at }, position];
+                *subscription = Some(self.sampling.add(world, watcher, live, positions, self.now));
             }
             view.queries.insert(query, (feed, planned));
             watchers.add(feed, Watcher { slot, query });

@@ -266,6 +266,7 @@ fn a_watcher_who_has_read_too_much_keeps_no_sample_from_the_others() {
         payers: payers.iter().map(|&it| it.into()).collect(),
         last: None,
         wants_whole: true,
+        check: None,
     };
 
     let round = ToViews::Sample(SampleRound {

@@ -39,6 +39,8 @@ pub struct Catalog {
     rules: Vec<Option<Condition>>,
     /// By table too.
     covers: Vec<Cover>,
+    /// By table, what its rule names.
+    rule_names: Vec<Names>,
     /// Of those.
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
@@ -86,6 +88,7 @@ impl Catalog {
         let rules: Vec<_> = schema.tables.iter().map(parse).collect::<Result<_, _>>()?;
         let mut catalog = Self {
             covers: vec![Cover::default(); rules.len()],
+            rule_names: Vec::new(),
             seal: 0,
             declarations: None,
             client_schema: schema.clone(),
@@ -97,6 +100,7 @@ impl Catalog {
             shared: RwLock::default(),
         };
         let mut covers = catalog.covers.clone();
+        let mut rule_names = vec![Names::default(); covers.len()];
         for (id, table) in (0..).map(TableId).zip(&catalog.schema.tables) {
             if let Some(rule) = catalog.rule(id) {
                 // Whether a rule binds does not depend on who is asking.
@@ -107,12 +111,13 @@ impl Catalog {
                     Err(error) if error.code == ErrorCode::QueryTooCostly => {}
                     bound => drop(bound.map_err(|error| bad_rule(table, &error))?),
                 }
+                rule_names[usize::from(id.0)] = scope.bound().names;
                 let mut scope = Scope::new(&catalog, Identity::WORLD);
                 scope.add(&table.name, id)?;
                 covers[usize::from(id.0)] = scope.bind_cover(rule).unwrap_or_default();
             }
         }
-        catalog.covers = covers;
+        (catalog.covers, catalog.rule_names) = (covers, rule_names);
         catalog.seal = catalog.seal_of_rules();
         Ok(catalog)
     }
@@ -235,7 +240,7 @@ impl Catalog {
     }
 
     fn seal_of_rules(&self) -> u64 {
-        seal_of((format!("{:?}", self.rules), &self.covers))
+        seal_of((format!("{:?}", self.rules), &self.covers, &self.rule_names))
     }
 
     pub(crate) fn cover(&self, table: TableId) -> &Cover {
@@ -328,12 +333,7 @@ impl Catalog {
     fn plan_live(&self, sql: &str, select: Select, viewer: Identity) -> Result<LiveQuery, Error> {
         let select = LiveQuery::normalize(select)?;
         let (scope, filter) = self.bind(&select, viewer)?;
-        let text = |names: &Names| {
-            let mut rules = names.iter().filter_map(|(table, _)| self.rule(table));
-            let is_personal = select.names_caller || rules.any(Condition::has_personal_test);
-            Text::new(sql, viewer, is_personal)
-        };
-        LiveQuery::plan(&self.schema, &select, &scope, filter, text)
+        LiveQuery::plan(&self.schema, &select, &scope, filter, sql)
     }
 
     /// Adds to the refusal of a live query that it could have a rate, if that is so.
@@ -364,8 +364,13 @@ impl Catalog {
         let ids = (0..self.schema.tables.len() as u16).map(TableId);
         let tables = Vec::from_iter(ids.filter(|&it| query.reads(it)));
         let is_personal = viewer.is_owner() || !self.is_impersonal(select);
-        let (names, text) = (scope.bound().names, Text::new(sql, viewer, is_personal));
-        let sampling = Sampling::new(gap, tables, query);
+        let (names, text) = (
+            scope.bound().names,
+            Text::new(sql, is_personal.then_some(viewer)),
+        );
+        let is_ruled = |it: &TableId| self.rule(*it).is_some() && !viewer.is_owner();
+        let ruled = tables.iter().copied().filter(is_ruled).collect();
+        let sampling = Sampling::new(gap, [tables, ruled], query);
         Ok(LiveQuery::sampled(&self.schema, sampling, names, text))
     }
 
@@ -414,6 +419,10 @@ impl Catalog {
 
     pub(crate) fn rule(&self, table: TableId) -> Option<&Condition> {
         self.rules[usize::from(table.0)].as_ref()
+    }
+
+    pub(crate) fn names_in_rule(&self, table: TableId) -> &Names {
+        &self.rule_names[usize::from(table.0)]
     }
 
     pub(crate) fn find_table(&self, name: &str, viewer: Identity) -> Result<TableId, Error> {

@@ -138,6 +138,8 @@ features! {
     imports_grow_with_memory: 6,
     /// An administrator may insert, update and delete rows by SQL.
     sql_writes: 6,
+    /// Arithmetic in such a write is out of range only if it overflows, and not if an operand is a NaN or an infinity.
+    writes_compute_with_nan: 9,
     /// An import's row may say which optional columns it lacks, and is refused if it would erase one.
     imports_tell_missing_from_null: 7,
     /// The rows of an import may trade the values of a unique column.

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::pattern::Pattern;
-use crate::{Field, Identity, IndexId, Malformed, Signature, Timestamp, Type, Value, row};
+use crate::{
+    Features, Field, Identity, IndexId, Malformed, Revision, Signature, Timestamp, Type, Value, row,
+};
 
 const UNSOUND: Malformed = Malformed("an expression is not sound");
 const OUT_OF_RANGE: Malformed = Malformed("a number is out of range");
@@ -190,6 +192,7 @@ const NULL: Value = Value::Option(None);
 pub struct Expression<'a> {
     columns: &'a [Field],
     steps: Vec<Step<'a>>,
+    computes_with_nan: bool,
 }
 
 enum Step<'a> {
@@ -234,7 +237,19 @@ impl<'a> Expression<'a> {
             })))
         };
         let steps = operations.iter().map(prepare).collect::<Result<_, _>>()?;
-        Ok(Self { columns, steps })
+        Ok(Self {
+            columns,
+            steps,
+            computes_with_nan: true,
+        })
+    }
+
+    /// The same, as a world at this revision evaluates it.
+    pub fn at(self, revision: Revision) -> Self {
+        Self {
+            computes_with_nan: Features::at(revision).writes_compute_with_nan,
+            ..self
+        }
     }
 
     /// Whether it is true of a checked row, and neither false nor null.
@@ -299,7 +314,12 @@ impl<'a> Expression<'a> {
                     Operation::Or if has(true) => Value::Bool(true),
                     Operation::Coalesce if left.as_deref() == Ok(&NULL) => return right,
                     Operation::Coalesce => return left,
-                    _ => combine(operation, &*left?, &*right?)?,
+                    _ => match combine(operation, &*left?, &*right?)? {
+                        Value::Float(it) if !it.is_finite() && !self.computes_with_nan => {
+                            return Err(OUT_OF_RANGE);
+                        }
+                        value => value,
+                    },
                 }
             }
         }))
@@ -412,9 +432,9 @@ impl Arithmetic {
             Self::Divide => left / right,
             Self::Remainder => left % right,
         };
-        result
-            .is_finite()
-            .then_some(Value::Float(result))
-            .ok_or(OUT_OF_RANGE)
+        match left.is_finite() && right.is_finite() && !result.is_finite() {
+            true => Err(OUT_OF_RANGE),
+            false => Ok(Value::Float(result)),
+        }
     }
 }

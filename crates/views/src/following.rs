@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use reprise_actor::{
     Advance, CatalogVersion, Dated, Effect, FromExecutor, LaneId, Published, Ran, ReadLimiter,
-    Reader, ReplicatorEvent, SampleOutcome, SampleRound, Samples, Switch, ToExecutor, ToGateway,
-    ToReplicator, ToViews, Watch,
+    Reader, ReplicatorEvent, SampleOutcome, SampleRequest, SampleRound, Samples, Switch,
+    ToExecutor, ToGateway, ToReplicator, ToViews, Watch,
 };
 use reprise_query::{Catalog, ChangeLog, LiveQuery, Passage};
 use reprise_store::{Mirror, Tables};
@@ -18,7 +18,7 @@ use super::audit::FeedAudit;
 use super::lanes::{Lanes, Prompt, Request};
 use super::laps::Laps;
 use super::rows::Rows;
-use super::sampler::{LastChanges, Sampler};
+use super::sampler::{LastChanges, Sampler, Task};
 use super::watches::Watches;
 use crate::limits::MAX_MERGED_BYTES;
 
@@ -148,7 +148,8 @@ impl Following {
         };
         let (logs, from) = (std::mem::take(&mut self.queued_changes), self.at);
         (self.at, self.queued_bytes) = (ran.at, 0);
-        self.last_changes.note(&logs, ran.at.position);
+        self.last_changes
+            .note(&logs, &self.catalog, ran.at.position);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
         let tables = self.rows.follow(&logs, || {
@@ -292,17 +293,22 @@ impl Following {
     fn sample(&mut self, round: SampleRound, now: Moment) -> Effect {
         // A query's feed keeps its tables in the mirror, but the last of its watchers may have gone since it was due.
         let is_current = round.catalog_version == self.catalog_version;
-        let is_due = |it: &_| is_current && self.last_changes.is_due(it, self.at.position);
-        let mut are_due = Vec::from_iter(round.requests.iter().map(is_due));
-        for (is_due, request) in are_due.iter_mut().zip(&round.requests) {
-            *is_due = *is_due && self.rows.has_all(request.query.tables());
-        }
-        let Some(tables) = self.rows.mirrored().filter(|_| are_due.contains(&true)) else {
+        let task = |it: &SampleRequest| match is_current && self.rows.has_all(it.query.tables()) {
+            true => (self.last_changes).task(it, &mut self.watches, self.at.position),
+            false => Task::Answer(SampleOutcome::Skipped),
+        };
+        let tasks = Vec::from_iter(round.requests.iter().map(task));
+        let needs_job = tasks.iter().any(|it| !matches!(it, Task::Answer(_)));
+        let Some(tables) = self.rows.mirrored().filter(|_| needs_job) else {
+            let answer = |task| match task {
+                Task::Answer(outcome) => outcome,
+                _ => unreachable!("its tables are mirrored"),
+            };
             return self.pass_on(Samples {
                 gateway: round.gateway,
                 number: round.number,
                 position: self.at.position,
-                outcomes: are_due.iter().map(|_| SampleOutcome::Skipped).collect(),
+                outcomes: tasks.into_iter().map(answer).collect(),
             });
         };
         let sampler = Sampler {
@@ -314,7 +320,7 @@ impl Following {
             secret: self.seed,
             now,
         };
-        sampler.job(round, are_due)
+        sampler.job(round, tasks)
     }
 
     fn pass_on(&self, samples: Samples) -> Effect {

@@ -8,19 +8,36 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{
-    Effect, ReadLimiter, SampleOutcome, SampleRequest, SampleRound, Samples, ToViews, is_too_costly,
+    Effect, ReadLimiter, SampleOutcome, SampleRequest, SampleRound, Samples, SightCheck, ToViews,
+    is_too_costly,
 };
-use reprise_query::{Catalog, ChangeLog, Digests};
+use reprise_query::{Budget, Catalog, ChangeLog, Digests, Past};
 use reprise_store::Tables;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, Position, TableId};
 
 use super::Place;
 use crate::limits::{SAMPLE_BYTES_PER_ROW, SAMPLE_ROUND_ROWS};
+use crate::watches::Watches;
 
-/// When each table last changed. That is noted only once a sample has been asked for.
+/// When each table last changed, and when each that has a rule may last have lost a row from someone's sight.
 #[derive(Default)]
-pub(super) struct LastChanges(Option<(Position, BTreeMap<TableId, Position>)>);
+pub(super) struct LastChanges {
+    any: Latest,
+    losses: Latest,
+}
+
+/// A position for each table, which is noted only from when one was first asked for.
+#[derive(Default)]
+struct Latest(Option<(Position, BTreeMap<TableId, Position>)>);
+
+/// What is to be done about one request.
+pub(super) enum Task {
+    Answer(SampleOutcome),
+    Run,
+    /// It is run if these changes have taken a row from its player's sight.
+    Check(SightCheck, Past),
+}
 
 /// All that a job needs for a round.
 pub(super) struct Sampler {
@@ -33,37 +50,64 @@ pub(super) struct Sampler {
     pub(super) now: Moment,
 }
 
-impl LastChanges {
-    pub(super) fn note(&mut self, logs: &[Arc<ChangeLog>], position: Position) {
-        if let Some((_, changed)) = &mut self.0 {
-            let tables = logs.iter().flat_map(|it| it.tables());
-            tables.for_each(|table| _ = changed.insert(table, position));
+impl Latest {
+    fn note(&mut self, tables: impl Iterator<Item = TableId>, position: Position) {
+        if let Some((_, latest)) = &mut self.0 {
+            tables.for_each(|table| _ = latest.insert(table, position));
         }
     }
 
-    /// Whether a request could find anything new.
-    pub(super) fn is_due(&mut self, request: &SampleRequest, now: Position) -> bool {
-        let (noted_since, changed) = self.0.get_or_insert_with(|| (now, BTreeMap::new()));
-        let Some((last, _)) = request.last.as_ref().filter(|_| !request.wants_whole) else {
-            return true;
-        };
-        let has_changed = |table| changed.get(&table).unwrap_or(noted_since) > last;
-        request.query.tables().any(has_changed)
+    fn is_after(&mut self, table: TableId, since: Position, now: Position) -> bool {
+        let (noted_since, latest) = self.0.get_or_insert_with(|| (now, BTreeMap::new()));
+        *latest.get(&table).unwrap_or(noted_since) > since
+    }
+}
+
+impl LastChanges {
+    pub(super) fn note(&mut self, logs: &[Arc<ChangeLog>], catalog: &Catalog, position: Position) {
+        (self.any).note(logs.iter().flat_map(|it| it.tables()), position);
+        let losing = logs.iter().flat_map(|it| catalog.tables_losing_rows(it));
+        self.losses.note(losing, position);
+    }
+
+    /// It is an answer if the request could find nothing new.
+    pub(super) fn task(
+        &mut self,
+        request: &SampleRequest,
+        watches: &mut Watches,
+        now: Position,
+    ) -> Task {
+        let query = &request.query;
+        if let Some(check) = request.check {
+            let may_have_lost = |&table: &TableId| self.losses.is_after(table, check.since, now);
+            if !query.ruled_tables().iter().any(may_have_lost) {
+                return Task::Answer(SampleOutcome::InSight(check.since));
+            }
+            let past = watches.past_of(query, check.since);
+            return past.map_or(Task::Run, |it| Task::Check(check, it));
+        }
+        let last = request.last.as_ref().filter(|_| !request.wants_whole);
+        let since = last.map(|it| it.0);
+        let has_changed = |table| self.any.is_after(table, since.unwrap_or_default(), now);
+        match query.tables().any(has_changed) || since.is_none() {
+            true => Task::Run,
+            false => Task::Answer(SampleOutcome::Skipped),
+        }
     }
 }
 
 impl Sampler {
-    /// `are_due` has a flag for each request.
-    pub(super) fn job(self, round: SampleRound, are_due: Vec<bool>) -> Effect {
+    /// There is a task for each request.
+    pub(super) fn job(self, round: SampleRound, tasks: Vec<Task>) -> Effect {
         // It panics if it finds a query corrupted.
         Effect::vital_job(self.place.world, "sample live queries", move || {
             let clock = self.place.thread_clock.unwrap_or(Duration::default);
             let (began_at, mut rows) = (clock(), 0);
-            let requests = round.requests.iter().zip(are_due);
-            let outcomes = requests.map_while(|(request, is_due)| match is_due {
-                true => (rows < SAMPLE_ROUND_ROWS)
-                    .then(|| self.take(request, round.most_rows, &mut rows)),
-                false => Some(SampleOutcome::Skipped),
+            let requests = round.requests.iter().zip(tasks);
+            let outcomes = requests.map_while(|(request, task)| match task {
+                Task::Answer(outcome) => Some(outcome),
+                task => (rows < SAMPLE_ROUND_ROWS)
+                    .then(|| self.take(request, &task, round.most_rows, &mut rows)),
             });
             let samples = Samples {
                 gateway: round.gateway,
@@ -77,12 +121,35 @@ impl Sampler {
     }
 
     /// Adds what it has cost to `spent`.
-    fn take(&self, request: &SampleRequest, most_rows: usize, spent: &mut usize) -> SampleOutcome {
+    fn take(
+        &self,
+        request: &SampleRequest,
+        task: &Task,
+        most_rows: usize,
+        spent: &mut usize,
+    ) -> SampleOutcome {
         let tuning = &self.place.process.config.tuning;
         let permit = |&it| Some((it, self.read_limiter.permit_sample(it, tuning, self.now)?));
         let Some((payer, permit)) = request.payers.iter().find_map(permit) else {
             return SampleOutcome::Unpaid;
         };
+        if let Task::Check(check, past) = task {
+            let budget = Budget {
+                rows: check.most_rows,
+                ..permit.whole_budget(&self.tables)
+            };
+            let has_lost_rows = permit.spend(budget, |left| {
+                let (viewer, read) = (payer.identity(), (&self.tables, past));
+                let has_lost_rows =
+                    (self.catalog).has_lost_rows(&request.query, viewer, read, left);
+                *spent += check.most_rows - left.rows;
+                has_lost_rows
+            });
+            if !has_lost_rows {
+                return SampleOutcome::InSight(check.since);
+            }
+            reached("views: a query is sampled early for a row that has been hidden");
+        }
         reached("views: a query is sampled");
         let (viewer, read) = (payer.identity(), (&self.tables, self.secret));
         let (mut budget, mut rows) = (permit.whole_budget(&self.tables), 0);

@@ -17,7 +17,7 @@ use reprise_actor::{
     Reader, Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
 };
 use reprise_query::{
-    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Watcher,
+    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Past, Watcher,
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
@@ -158,6 +158,11 @@ impl Watches {
 
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
         self.recorder.record(changes, effects);
+    }
+
+    /// What has happened to a query's tables since a position, if that is still known.
+    pub(super) fn past_of(&mut self, query: &LiveQuery, since: Position) -> Option<Past> {
+        (self.recorder.history()).since_for(since, std::slice::from_ref(query))
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.

@@ -129,7 +129,7 @@ def check_player(report: Report, deeds: list[Line], lines: list[Line], identity:
         elif deed["kind"] == "cry" and deed["a"] % 3 == party:
             cries.append((deed["position"], deed["op"]))
     coins = [(0, 0)] + [(it["position"], it["ms"]) for it in deeds if it["caller"] == identity and it["kind"] == "earn"]
-    position, looked_at, loaded_ms, heard, held, samples = 0, 0, 0, [], {}, collections.defaultdict(int)
+    position, looked_at, heard, held, samples = 0, 0, [], {}, collections.defaultdict(int)
     for it in lines:
         if it["what"] == "cry":
             heard.append(it["op"])
@@ -139,7 +139,7 @@ def check_player(report: Report, deeds: list[Line], lines: list[Line], identity:
             if owed or heard:
                 is_excused = it["missedEvents"] and heard == [op for op in owed if op in heard]
                 report.require("VIEW-6, VIEW-13 events come once, in order, to those who may see them", heard == owed or is_excused, it, heard, owed)
-            position, heard, loaded_ms = it["position"], [], max(loaded_ms, it.get("loadedMs", 0))
+            position, heard = it["position"], []
         elif it["what"] == "view":
             for sql, seen in it["changed"].items():
                 if seen and "sampledAt" in seen:
@@ -150,8 +150,7 @@ def check_player(report: Report, deeds: list[Line], lines: list[Line], identity:
                 least = coins[bisect.bisect(coins, (it["position"] + 1, 0)) - 1][1]
                 if any(seen and sql in held and " EVERY " not in sql for sql, seen in it["changed"].items()):
                     least = max(least, deeds[bisect.bisect(positions, looked_at)]["ms"])
-                # A load of a view is dated as it ends, which may be after its position.
-                bounds = least, max(deeds[after]["ms"], loaded_ms)
+                bounds = least, deeds[after]["ms"]
                 report.require("TIME-17 an update has the time of its last change", bounds[0] <= it["ms"] <= bounds[1], it["player"], it["position"], it["ms"], bounds)
             held, looked_at = {sql: seen for sql, seen in (held | it["changed"]).items() if seen}, it["position"]
         elif it["what"] == "predicted":

@@ -49,7 +49,7 @@ async function play(player) {
   const world = await World.connect(options);
   const { camera } = world.tables;
   const [watched, told] = [new Set(), new Map()];
-  let [unsettled, offered, earned, changesOfView, isRestoring] = [0, 0, 0, 0, false];
+  let [unsettled, offered, earned] = [0, 0, 0];
   note("began", { identity: world.identity });
 
   /** Notes only the results that differ from the last that were noted. */
@@ -65,15 +65,10 @@ async function play(player) {
     note(what, { position: world.position, ms: world.clock.updatedAt, changed });
   }
 
-  function changeView(change) {
-    changesOfView++;
-    return change.finally(() => changesOfView--);
-  }
-
   async function watch(...queries) {
     for (;;) {
       try {
-        await changeView(world.subscribe(...queries));
+        await world.subscribe(...queries);
         return queries.forEach((it) => watched.add(it));
       } catch (error) {
         note(error.isTransient ? "busy" : "trouble", { why: `${queries}: ${error}` });
@@ -113,21 +108,16 @@ async function play(player) {
       await watch(sql);
       await sleep(below(4000));
       watched.delete(sql);
-      await changeView(world.unsubscribe(sql)).catch(() => {});
+      await world.unsubscribe(sql).catch(() => {});
     }
   }
 
   world.events.cry.on(({ op }) => note("cry", { op }));
   world.onUpdate(({ position, missedEvents }) => {
-    const mayBeLoad = changesOfView > 0 || isRestoring;
-    note("update", { position, missedEvents, loadedMs: mayBeLoad ? world.clock.updatedAt : 0 });
-    isRestoring = false;
+    note("update", { position, missedEvents });
     if (below(4) === 0) look("view");
   });
-  world.onConnected((url) => {
-    isRestoring = true;
-    note("connected", { url });
-  });
+  world.onConnected((url) => note("connected", { url }));
   world.onViewLost((why) => note("trouble", { why: `the view is lost: ${why}` }));
   world.onQueryLost((sql, why) => note("trouble", { why: `${sql} is lost: ${why}` }));
   world.onClosed((why) => note("trouble", { why: `closed: ${why}` }));

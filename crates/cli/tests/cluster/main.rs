@@ -90,6 +90,7 @@ mod rewinds;
 mod rig;
 mod rivals;
 mod runaways;
+mod samples;
 mod scheduling;
 mod scrubbing;
 mod seats;

@@ -106,7 +106,7 @@ mod tests {
     fn watchers(count: u32) -> Vec<SampleWatcher> {
         let watcher = |id| {
             let of = (Ticket(1), QueryId(id), Identity::guest(1).into());
-            SampleWatcher::new(Weak::new(), of, Position(0))
+            SampleWatcher::new(Weak::new(), of, [Position(0); 2])
         };
         (0..count).map(watcher).collect()
     }

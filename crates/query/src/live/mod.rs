@@ -23,6 +23,7 @@ mod events;
 mod feeds;
 mod finder;
 mod form;
+mod hiding;
 mod history;
 mod join;
 mod link;

@@ -17,16 +17,14 @@ pub(crate) struct Origin {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Text {
     pub(crate) sql: Box<str>,
-    /// There is none if the text means the same to every player.
+    /// One to whom it means what it does to all who share it. There is none if the text means the same to every player.
     pub(crate) viewer: Option<Identity>,
 }
 
 impl Text {
-    pub(crate) fn new(sql: &str, viewer: Identity, is_personal: bool) -> Self {
-        Self {
-            sql: sql.into(),
-            viewer: is_personal.then_some(viewer),
-        }
+    pub(crate) fn new(sql: &str, viewer: Option<Identity>) -> Self {
+        let sql = sql.into();
+        Self { sql, viewer }
     }
 
     /// Someone to whom it means what it did to those who asked.

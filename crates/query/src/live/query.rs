@@ -142,7 +142,7 @@ impl LiveQuery {
         select: &Select,
         scope: &Scope<'_>,
         filter: Filter,
-        text: impl FnOnce(&Names) -> Text,
+        sql: &str,
     ) -> Result<Self, Error> {
         let form = Form::bind(select, scope)?;
         let top = select.limit.map(|it| Top::bind(scope, select, it));
@@ -159,7 +159,7 @@ impl LiveQuery {
         let mut definition = Definition::new(Selection { top, ..output }, join, form);
 
         let bound = scope.bound();
-        let text = bound.lists_open_enum.then(|| text(&bound.names));
+        let text = bound.lists_open_enum.then(|| Text::new(sql, bound.viewer));
         let footprint = scope.footprint() + text.as_ref().map_or(0, |it| it.sql.len());
         if text.is_some() || !bound.names.is_within(&definition.names()) {
             let names = bound.names;
@@ -291,6 +291,11 @@ impl LiveQuery {
     /// The time between two [samples](crate::Catalog::sample), if it has `EVERY`. Its feed then has no operations.
     pub fn sample_gap(&self) -> Option<Duration> {
         self.sampling().map(|it| it.gap)
+    }
+
+    /// If it has `EVERY`, the tables that it reads under a rule.
+    pub fn ruled_tables(&self) -> &[TableId] {
+        self.sampling().map_or(&[], |it| &it.ruled)
     }
 
     pub(crate) fn sampling(&self) -> Option<&Sampling> {

@@ -22,6 +22,8 @@ pub(crate) struct Sampling {
     pub(super) gap: Duration,
     /// All that it reads. There is at least one.
     pub(super) tables: Vec<TableId>,
+    /// Those of them whose rules hide rows from its viewer.
+    pub(super) ruled: Vec<TableId>,
     /// It has no key.
     pub(super) result: Arc<Table>,
     /// For its first rows. Each later sample is planned afresh from the text, so no flipped bit in a plan can last.
@@ -40,7 +42,7 @@ pub struct Sample {
 pub struct Digests(Arc<[u64]>);
 
 impl Sampling {
-    pub(crate) fn new(gap: Duration, tables: Vec<TableId>, first: Query) -> Self {
+    pub(crate) fn new(gap: Duration, [tables, ruled]: [Vec<TableId>; 2], first: Query) -> Self {
         let key = Index {
             name: String::new(),
             columns: Vec::new(),
@@ -57,6 +59,7 @@ impl Sampling {
         Self {
             gap,
             tables,
+            ruled,
             result,
             first,
         }
@@ -77,8 +80,8 @@ impl Sampling {
     }
 
     /// The rest follows from its [text](super::Text), under one schema.
-    fn name(&self) -> (Duration, &[TableId]) {
-        (self.gap, &self.tables)
+    fn name(&self) -> (Duration, &[TableId], &[TableId]) {
+        (self.gap, &self.tables, &self.ruled)
     }
 }
 

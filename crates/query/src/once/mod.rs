@@ -223,7 +223,9 @@ impl Query {
     ) -> Result<Vec<Joined<'a>>, Error> {
         let enough = self.offset.saturating_add(self.limit);
         let (mut found, mut paid_for) = (Vec::new(), 0);
+        let charge = SortKey::charge(&self.output.order);
         plan.run(tables, budget, &mut |rows, budget| {
+            budget.spend_rows(charge)?;
             if found.len() == paid_for {
                 budget.spend_bytes(size_of::<Joined<'_>>())?;
                 paid_for += 1;

@@ -6,7 +6,7 @@ use reprise_types::{Error, Field, Type};
 
 use super::{Column, Cut, Datum, Filter, RowRef, Scope, ValueSet, is_comparable};
 use crate::bad_query;
-use crate::limits::MAX_FOUND_VALUES;
+use crate::limits::{MAX_FOUND_VALUES, SORTED_COLUMNS_PER_ROW_CHARGE};
 use crate::sql::{ColumnName, Item, OrderBy, Select, Term};
 
 /// One column of an `ORDER BY`.
@@ -45,6 +45,12 @@ impl SortKey {
             }
         }
         order
+    }
+
+    /// What sorting a row by these costs beyond reading it, in rows. A comparison steps to each from the row's start.
+    pub(crate) fn charge(keys: &[Self]) -> usize {
+        let steps = keys.iter().skip(1).map(|it| usize::from(it.column.place));
+        steps.sum::<usize>() / SORTED_COLUMNS_PER_ROW_CHARGE
     }
 
     /// Compares two choices of a row from each table.

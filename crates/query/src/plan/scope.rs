@@ -16,8 +16,8 @@ use super::{
     without_option,
 };
 use crate::limits::{
-    MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS, PLAN_BYTES_PER_DECIMAL,
-    PLAN_BYTES_PER_PART, TEXT_BYTES_PER_TERM,
+    MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS, MAX_TERMS_SQUARED,
+    PLAN_BYTES_PER_DECIMAL, PLAN_BYTES_PER_PART, TEXT_BYTES_PER_TERM,
 };
 use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Piece, Select, SqlType};
 use crate::{Catalog, bad_query};
@@ -53,9 +53,16 @@ pub(crate) struct Scope<'a> {
     /// The memory of all that has been bound for the query, in this scope or another.
     footprint: Rc<Cell<usize>>,
     /// Likewise, the terms of all its formulas.
-    terms: Rc<Cell<usize>>,
+    terms: Rc<Cell<Terms>>,
     /// Likewise, what its text and its rules have named.
     bound: Rc<RefCell<Bound>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Terms {
+    count: usize,
+    /// The sum of the squares of the formulas' lengths.
+    squares: usize,
 }
 
 /// What has been bound for a query, whether or not any of it is left in the plan.
@@ -64,6 +71,8 @@ pub(crate) struct Bound {
     pub(crate) names: Names,
     /// Whether a rule has become a list of variants, which lacks those that it would show if their enum gained them.
     pub(crate) lists_open_enum: bool,
+    /// If `:caller` has been bound, a player to whom it all means the same: the viewer, or else a [`stand_in`].
+    pub(crate) viewer: Option<Identity>,
 }
 
 impl<'a> Source<'a> {
@@ -118,20 +127,24 @@ impl<'a> Scope<'a> {
     }
 
     /// Counts a formula that is about to be bound so many times. Exact decimals take time in the square of its length,
-    /// and of a numeral's, and a gateway plans for everyone on one thread. So a player's must be short.
+    /// and of a numeral's, and a gateway plans for everyone on one thread. So no one's may be very long, and a player's must be short.
     pub(crate) fn count_terms(&self, formula: &[Piece], times: usize) -> Result<(), Error> {
-        if self.viewer.is_owner() {
-            return Ok(());
+        let mut terms = self.terms.get();
+        terms.squares += formula.len().pow(2);
+        if terms.squares > MAX_TERMS_SQUARED && self.viewer.is_owner() {
+            return Err(bad_query(format!(
+                "its formulas are too long; one may have {} terms, and several fewer",
+                MAX_TERMS_SQUARED.isqrt()
+            )));
         }
-        for piece in formula {
+        for piece in formula.iter().filter(|_| !self.viewer.is_owner()) {
             let text = match piece {
                 Piece::Literal(literal) => literal.text().unwrap_or_default(),
                 _ => "",
             };
             let is_numeral = text.parse::<f64>().is_ok();
-            self.terms
-                .update(|it| it + times * (1 + text.len() / TEXT_BYTES_PER_TERM));
-            if self.terms.get() > MAX_PLAYERS_TERMS
+            terms.count += times * (1 + text.len() / TEXT_BYTES_PER_TERM);
+            if terms.count > MAX_PLAYERS_TERMS
                 || is_numeral && text.len() > MAX_PLAYERS_NUMERAL_BYTES
             {
                 return Err(bad_query(format!(
@@ -143,6 +156,7 @@ impl<'a> Scope<'a> {
                 self.spend(times * PLAN_BYTES_PER_DECIMAL)?;
             }
         }
+        self.terms.set(terms);
         Ok(())
     }
 
@@ -377,13 +391,14 @@ impl<'a> Scope<'a> {
                 self.bind_comparison(right, comparison.mirrored(), left)
             }
             (Operand::Literal(left), Operand::Literal(right)) => {
-                let ordering = match (left, right) {
-                    (Literal::Bool(left), Literal::Bool(right)) => left.cmp(right),
-                    (Literal::Caller, other) => self.viewer_against(other)?,
-                    (other, Literal::Caller) => self.viewer_against(other)?.reverse(),
+                Ok(Filter::constant(match (left, right) {
+                    (Literal::Bool(left), Literal::Bool(right)) => {
+                        comparison.accepts(left.cmp(right))
+                    }
+                    (Literal::Caller, other) => self.test_viewer(comparison, other)?,
+                    (other, Literal::Caller) => self.test_viewer(comparison.mirrored(), other)?,
                     _ => return Err(needs_a_column(left)),
-                };
-                Ok(Filter::constant(comparison.accepts(ordering)))
+                }))
             }
         }
     }
@@ -393,7 +408,10 @@ impl<'a> Scope<'a> {
         // A constant is at both ends of its span.
         self.spend(PLAN_BYTES_PER_PART + 2 * literal.text().map_or(0, str::len))?;
         self.expect(literal, SqlType::of(&field.ty));
-        locate(literal, field, self.viewer)
+        match literal {
+            Literal::Caller => locate(literal, field, self.caller()),
+            _ => locate(literal, field, self.viewer),
+        }
     }
 
     /// Notes the type that a constant has met, if it is a parameter that has none of its own.
@@ -413,10 +431,21 @@ impl<'a> Scope<'a> {
     }
 
     /// Lets a rule name someone, as in `:caller = 0x…`.
-    fn viewer_against(&self, literal: &Literal) -> Result<std::cmp::Ordering, Error> {
+    fn test_viewer(&self, comparison: Comparison, literal: &Literal) -> Result<bool, Error> {
         self.expect(literal, SqlType::of(&Type::Identity));
         let [cut, _] = locate(literal, &Field::new(":caller", Type::Identity), self.viewer)?;
-        Ok(Datum::Number(self.viewer.0).cmp(&cut.datum))
+        let passes = |it: Identity| comparison.accepts(Datum::Number(it.0).cmp(&cut.datum));
+        let other = stand_in(self.viewer);
+        match passes(other) == passes(self.viewer) && !matches!(literal, Literal::Caller) {
+            true => _ = self.bound.borrow_mut().viewer.get_or_insert(other),
+            false => _ = self.caller(),
+        }
+        Ok(passes(self.viewer))
+    }
+
+    /// The value of `:caller`, which makes a plan the viewer's own.
+    pub(super) fn caller(&self) -> Identity {
+        *self.bound.borrow_mut().viewer.insert(self.viewer)
     }
 
     fn bind_pattern(
@@ -479,6 +508,14 @@ impl<'a> Scope<'a> {
                 Err(bad_query("a subquery is compared with a column or :caller"))
             }
         }
+    }
+}
+
+/// One player of the viewer's kind. A test such as `:caller = 0x…` comes out the same for nearly all of them.
+fn stand_in(viewer: Identity) -> Identity {
+    match viewer.is_guest() {
+        true => Identity::guest(1),
+        false => Identity::account(u128::MAX / 2),
     }
 }
 

@@ -171,7 +171,7 @@ impl Selection {
             return self.read_up_to(count, &access, tables, budget);
         }
         // Rows that tie in those keys come in any order, so all that tie with the last are read.
-        let mut rows = Vec::new();
+        let (mut rows, charge) = (Vec::new(), SortKey::charge(&top.order));
         Halt::settle(access.read(tables, budget, |row, budget| {
             // Only rows that pass are in order, since the filter may fix a key that the index does not have.
             if !self.filter.admits(row, budget)? {
@@ -184,7 +184,7 @@ impl Selection {
                 return Err(Halt::Enough);
             }
             rows.push(row);
-            Ok(())
+            Ok(budget.spend_rows(charge)?)
         }))?;
         top.keep_first(count, &mut rows);
         Ok(rows)

@@ -281,7 +281,7 @@ fn bind_subject(outer: &Scope<'_>, subject: &Operand, selected: &Field) -> Resul
             (Subject::Column(column), outer.field(column))
         }
         Operand::Literal(Literal::Caller) => {
-            (Subject::Caller(Datum::Number(outer.viewer.0)), &caller)
+            (Subject::Caller(Datum::Number(outer.caller().0)), &caller)
         }
         _ => return Err(bad_query("a subquery is compared with a column or :caller")),
     };

@@ -20,7 +20,9 @@ use crate::watch::Watch;
 use crate::world::{Row, STORED_TABLES, VIEWERS, World, key_of, pack, value};
 use crate::{Dice, for_each_seed};
 
-const RULES: [&str; 6] = [
+const RULES: [&str; 8] = [
+    "stage > 'Gem' AND :caller = 0x00000000000000000000000000000007",
+    "stage > 'Gem' AND :caller IN (SELECT c2 FROM t1)",
     "stage <> 'Ore'",
     "stage NOT IN ('Ore', 'Wood', 'Gem')",
     "stage > 'Wood' OR :caller = 0x00000000000000000000000000000007",
@@ -178,8 +180,11 @@ impl Game {
             add_column(table, 5, Field::new("stage", Type::Enum(variants.to_vec())));
             add_column(table, 6, Field::new("level", Type::U8));
             add_index(table, 9, 6, false);
-            if dice.random_bool(0.4) {
-                table.visibility = rule(dice);
+            let rule = rule(dice);
+            // Not every world has the column that a rule may compare with the caller.
+            if dice.random_bool(0.4) && !matches!(&rule, Visibility::Rule(it) if it.contains("c2"))
+            {
+                table.visibility = rule;
             }
         }
         let mut game = Self {

@@ -121,6 +121,23 @@ fn a_new_variant_reaches_just_the_views_whose_rule_and_text_would_show_it() {
 }
 
 #[test]
+fn players_share_a_feed_under_such_a_rule_unless_it_tells_them_apart() {
+    let master = format!(":caller = 0x{ANN}");
+    for (rest, is_masters_too) in [
+        ("OR id NOT IN (SELECT item FROM offer)", true),
+        (&format!("OR {master}")[..], false),
+        (&format!("AND stage <> 'Review' AND {master}"), false),
+    ] {
+        let game = market(Some(&format!("stage <> 'Draft' {rest}")));
+        let [masters, one, other] =
+            [ANN, BOB, Identity(1 << 100)].map(|it| game.live(it, "SELECT COUNT(*) FROM item"));
+
+        assert!(one == other, "{rest}");
+        assert_eq!(masters == one, is_masters_too, "{rest}");
+    }
+}
+
+#[test]
 fn a_query_with_a_rate_outlasts_additions_and_comes_due_by_its_tables_new_numbers() {
     let (mut game, sql) = (
         market(None),

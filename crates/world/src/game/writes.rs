@@ -62,12 +62,12 @@ impl Game {
                 found.push(run_subquery(
                     subquery,
                     self.store.tables(),
-                    &found,
+                    (&found, revision),
                     &mut spent,
                 )?);
             }
             let mut writer = Writer {
-                found: &found,
+                given: (&found, revision),
                 store: &mut self.store,
                 id,
                 table,
@@ -79,6 +79,18 @@ impl Game {
             .map_err(|failure| ErrorCode::TooLarge.because(failure.message))?;
         Ok(counts)
     }
+}
+
+/// What a statement's subqueries have found so far, and the revision that it runs under.
+type Given<'a> = (&'a [Found], Revision);
+
+fn prepare<'a>(
+    operations: &'a [Operation],
+    table: &'a Table,
+    (found, revision): Given<'a>,
+) -> Result<Expression<'a>, Error> {
+    let expression = Expression::given(operations, &table.columns, found);
+    Ok(expression.map_err(refusal)?.at(revision))
 }
 
 fn planned_table<'a>(
@@ -99,7 +111,7 @@ fn planned_table<'a>(
 fn run_subquery(
     subquery: &Subquery,
     tables: &Tables,
-    earlier: &[Found],
+    given: Given<'_>,
     spent: &mut Spent,
 ) -> Result<Found, Error> {
     let (id, table) = planned_table(tables.schema(), &subquery.table, subquery.signature)?;
@@ -107,7 +119,7 @@ fn run_subquery(
         search: spent.search,
         ..Spent::default()
     };
-    let rows = find(&subquery.search, (tables, id), earlier, &mut own)?;
+    let rows = find(&subquery.search, (tables, id), given, &mut own)?;
     spent.search = own.search;
 
     let formulas = subquery
@@ -115,12 +127,8 @@ fn run_subquery(
         .iter()
         .map(|it| &it.0)
         .chain([&subquery.value]);
-    let expressions = formulas
-        .clone()
-        .map(|it| Expression::given(it, &table.columns, earlier));
-    let expressions = expressions
-        .collect::<Result<Vec<_>, _>>()
-        .map_err(refusal)?;
+    let expressions = formulas.clone().map(|it| prepare(it, table, given));
+    let expressions = expressions.collect::<Result<Vec<_>, _>>()?;
     let operations = SORTING_OPERATIONS + formulas.map(Vec::len).sum::<usize>();
     let mut evaluated = Vec::with_capacity(rows.len());
     for row in rows {
@@ -150,7 +158,7 @@ fn run_subquery(
 fn find<'a>(
     search: &Search,
     (tables, id): (&'a Tables, TableId),
-    subqueries: &[Found],
+    given @ (subqueries, _): Given<'_>,
     spent: &mut Spent,
 ) -> Result<Vec<&'a [u8]>, Error> {
     let table = tables.schema().table(id);
@@ -174,8 +182,7 @@ fn find<'a>(
         }
     };
 
-    let condition =
-        Expression::given(&search.condition, &table.columns, subqueries).map_err(refusal)?;
+    let condition = prepare(&search.condition, table, given)?;
     let weight = |it: &Operation| match it {
         Operation::Like(_) | Operation::Among(_) => OPERATIONS_PER_ROW / 2,
         _ => 1,
@@ -232,7 +239,7 @@ struct Writer<'a> {
     store: &'a mut Store,
     id: TableId,
     table: &'a Table,
-    found: &'a [Found],
+    given: Given<'a>,
     spent: &'a mut Spent,
 }
 
@@ -264,7 +271,7 @@ impl Writer<'_> {
         let rows = find(
             search,
             (self.store.tables(), self.id),
-            self.found,
+            self.given,
             self.spent,
         )?;
         Ok(rows.into_iter().map(Bytes::copy_from_slice).collect())
@@ -279,10 +286,7 @@ impl Writer<'_> {
     ) -> Result<(), Error> {
         let (table, mut expressions, mut moved) = (self.table, Vec::new(), Vec::new());
         for (place, operations) in assignments {
-            expressions.push((
-                *place,
-                Expression::given(operations, &table.columns, self.found).map_err(refusal)?,
-            ));
+            expressions.push((*place, prepare(operations, table, self.given)?));
         }
         let operations = assignments.iter().map(|it| it.1.len()).sum();
         for old in rows {

@@ -18,6 +18,7 @@ mod memory;
 mod messages;
 mod mischief;
 mod names;
+mod nan_writes;
 mod new_hooks;
 mod payroll;
 mod placement;
