@@ -10,6 +10,7 @@ mod calendar;
 mod census;
 mod config;
 mod crash_record;
+mod dated;
 mod directory_snapshot;
 mod divergence;
 mod effect;
@@ -52,6 +53,7 @@ pub use calendar::AgreedCalendar;
 pub use census::{Census, Counted};
 pub use config::{Archiving, Config, Member, Tuning};
 pub use crash_record::{CrashRecord, Leads, Reach, quarantine_reason, quarantines};
+pub use dated::Dated;
 pub use directory_snapshot::{
     DirectoryAuditor, DirectorySnapshot, UnauditedDirectory, unknown_world,
 };
@@ -81,7 +83,7 @@ pub use request::{
     RestoreRequest, TokenRequest, Until,
 };
 pub use rope::Rope;
-pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples};
+pub use sampling::{SampleOutcome, SampleRequest, SampleRound, Samples, SightCheck};
 pub use status::{
     ArchiveStatus, Archived, CLOSED_ELSEWHERE, ENDED, Ending, HelloPolicy, OUT_OF_ROOM, Remains,
     Role, Status,

@@ -5,24 +5,28 @@
 //!
 //! A costly series delays no cheap one, since those of each size have rounds of their own. Within a size, players take [turns].
 
+mod delivery;
 mod turns;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Weak};
 
-use reprise_actor::{SampleOutcome, SampleRequest, SampleRound, Samples, Ticket, ToViews};
+use reprise_actor::{
+    SampleOutcome, SampleRequest, SampleRound, Samples, SightCheck, Ticket, ToViews,
+};
 use reprise_limits::Principal;
-use reprise_query::{Digests, LiveQuery};
+use reprise_query::{Digests, LiveQuery, Passage};
 use reprise_types::probe::reached;
-use reprise_types::protocol::ServerMessage;
-use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, WorldId};
+use reprise_types::{Error, ErrorCode, Moment, Position, QueryId, WorldId};
 
+pub(super) use self::delivery::Deliveries;
 use self::turns::Turns;
 use super::Gateway;
 use crate::limits::{
     LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES,
-    SAMPLE_TURN_ROWS, UNPAID_SAMPLE_RETRY_US,
+    SAMPLE_TURN_ROWS, SIGHT_CHECK_GAP, SIGHT_CHECK_ROWS, UNPAID_SAMPLE_RETRY_US,
 };
 
 /// A view has one for each such query, and drops it to be sent no more.
@@ -67,6 +71,8 @@ struct Series {
     /// How often it has been due. Its watchers take turns to pay.
     turns: usize,
     due_at: Moment,
+    /// When its rate next has it run. If it is due before that, that is for a [check](SightCheck).
+    run_at: Moment,
     /// What its last run cost, or the least that its next will.
     rows: usize,
     /// Since when none of its watchers has been able to pay for it.
@@ -89,12 +95,28 @@ impl Series {
                 return Moment((now.0 / UNPAID_SAMPLE_RETRY_US + 1) * UNPAID_SAMPLE_RETRY_US);
             }
             &SampleOutcome::Taken { rows, .. } => self.rows = rows,
-            SampleOutcome::Skipped | SampleOutcome::Failed(_) => {}
+            SampleOutcome::Skipped | SampleOutcome::InSight(_) | SampleOutcome::Failed(_) => {}
         }
         self.unpaid_since = None;
         let gap = self.query.sample_gap().expect("it has a rate");
-        // One that is late does not make up for it, and still leaves half a gap.
-        (self.due_at + gap).max(now + gap / 2)
+        if self.due_at >= self.run_at {
+            // One that is late does not make up for it, and still leaves half a gap.
+            self.run_at = (self.due_at + gap).max(now + gap / 2);
+        }
+        self.next_due(now)
+    }
+
+    fn next_due(&self, now: Moment) -> Moment {
+        match self.query.ruled_tables() {
+            [] => self.run_at,
+            _ => self.run_at.min(now + SIGHT_CHECK_GAP),
+        }
+    }
+
+    fn check(&self) -> Option<SightCheck> {
+        let since = self.watchers.iter().map(|it| it.in_sight_at).min()?;
+        let most_rows = self.rows + SIGHT_CHECK_ROWS;
+        (self.due_at < self.run_at).then_some(SightCheck { since, most_rows })
     }
 }
 
@@ -103,9 +125,35 @@ struct SampleWatcher {
     ticket: Ticket,
     query: QueryId,
     principal: Principal,
-    /// Where it was given its first rows. A round that was out then has older ones.
+    /// Where it was given its first rows, or its last sample. A round that was out then has older ones.
     since: Position,
+    /// The last position at which it is known to have had only rows that it could see.
+    in_sight_at: Position,
     has_last: bool,
+    /// Which of its outbox's frames has its last sample.
+    frame: Option<u32>,
+    /// How many in a row have found no room there.
+    misses: u32,
+}
+
+impl SampleWatcher {
+    fn new(
+        subscription: Weak<()>,
+        (ticket, query, principal): (Ticket, QueryId, Principal),
+        [in_sight_at, since]: [Position; 2],
+    ) -> Self {
+        Self {
+            subscription,
+            ticket,
+            query,
+            principal,
+            since,
+            in_sight_at,
+            has_last: false,
+            frame: None,
+            misses: 0,
+        }
+    }
 }
 
 impl Sampling {
@@ -113,43 +161,55 @@ impl Sampling {
         self.next_rounds.first().map(|it| it.0)
     }
 
-    /// Adds a watcher whose view has been given the query at that position.
+    /// Adds a watcher. Their rows are no older than the first position, and their view has the query from the second.
     pub(super) fn add(
         &mut self,
         world: WorldId,
-        (ticket, id, principal): (Ticket, QueryId, Principal),
+        watcher: (Ticket, QueryId, Principal),
         query: LiveQuery,
-        since: Position,
+        positions: [Position; 2],
         now: Moment,
     ) -> Subscription {
         let samples = self.worlds.entry(world).or_default();
         samples.sweep_if_due();
-        let series = *samples.ids.entry(query.clone()).or_insert_with(|| {
+        let id = *samples.ids.entry(query.clone()).or_insert_with(|| {
             self.issued += 1;
-            let gap = query.sample_gap().expect("it has a rate");
-            samples.due.insert((now + gap, self.issued));
             self.issued
         });
-        let series = samples.series.entry(series).or_insert_with(|| Series {
-            query,
-            watchers: Vec::new(),
-            last: None,
-            turns: 0,
-            due_at: now,
-            rows: 0,
-            unpaid_since: None,
+        let series = samples.series.entry(id).or_insert_with(|| {
+            let series = Series {
+                run_at: now + query.sample_gap().expect("it has a rate"),
+                query,
+                watchers: Vec::new(),
+                last: None,
+                turns: 0,
+                due_at: now,
+                rows: 0,
+                unpaid_since: None,
+            };
+            samples.due.insert((series.next_due(now), id));
+            series
         });
         let subscription = Subscription::default();
-        series.watchers.push(SampleWatcher {
-            subscription: Arc::downgrade(&subscription),
-            ticket,
-            query: id,
-            principal,
-            since,
-            has_last: false,
-        });
+        let watcher = SampleWatcher::new(Arc::downgrade(&subscription), watcher, positions);
+        series.watchers.push(watcher);
         self.schedule(world);
         subscription
+    }
+
+    /// Has each series go on under a new schema, once the views that cannot have been dropped.
+    pub(super) fn carry_over(&mut self, world: WorldId, passage: &Passage) {
+        let Some(samples) = self.worlds.get_mut(&world) else {
+            return;
+        };
+        samples.sweep();
+        samples.ids.clear();
+        for (&id, series) in &mut samples.series {
+            let carried = passage.carry(&series.query);
+            series.query = carried.expect("the view actor has kept its feed");
+            samples.ids.insert(series.query.clone(), id);
+        }
+        self.schedule(world);
     }
 
     /// For a world whose players have all been closed. A round that is out may never be answered.
@@ -184,10 +244,14 @@ impl Sampling {
 impl WorldSamples {
     /// A series that is seldom due would otherwise keep all who have ever watched it.
     fn sweep_if_due(&mut self) {
-        if let Some(left) = self.until_sweep.checked_sub(1) {
-            self.until_sweep = left;
-            return;
+        match self.until_sweep.checked_sub(1) {
+            Some(left) => self.until_sweep = left,
+            None => self.sweep(),
         }
+    }
+
+    fn sweep(&mut self) {
+        self.until_sweep = 0;
         for id in Vec::from_iter(self.series.keys().copied()) {
             self.until_sweep += self.watched(id).map_or(0, |it| it.watchers.len());
         }
@@ -232,6 +296,7 @@ impl WorldSamples {
                 payers,
                 last: series.last.clone(),
                 wants_whole: series.watchers.iter().any(|it| !it.has_last),
+                check: series.check(),
             });
             taken.push((turn, id));
         }
@@ -291,13 +356,22 @@ impl Gateway {
         else {
             return;
         };
-        let mut outcomes = found.outcomes.into_iter();
-        for (turn, id) in taken {
+        let samples = self.sampling.of(world);
+        for &(turn, id) in &taken[found.outcomes.len()..] {
+            samples.queues[size].waiting.put_back(turn, id);
+        }
+        // A client's samples share its outbox, so those that it has been missing go first.
+        let mut outcomes = Vec::from_iter(taken.into_iter().zip(found.outcomes));
+        outcomes.sort_by_cached_key(|((_, id), _)| {
+            let watchers = samples
+                .series
+                .get(id)
+                .into_iter()
+                .flat_map(|it| &it.watchers);
+            Reverse(watchers.map(|it| it.misses).max())
+        });
+        for ((turn, id), outcome) in outcomes {
             let samples = self.sampling.of(world);
-            let Some(outcome) = outcomes.next() else {
-                samples.queues[size].waiting.put_back(turn, id);
-                continue;
-            };
             samples.queues[size].waiting.note_served(turn);
             let Some(mut series) = samples.series.remove(&id) else {
                 continue;
@@ -316,6 +390,11 @@ impl Gateway {
         let watchers = series.watchers.iter_mut().filter(is_there);
         match outcome {
             SampleOutcome::Skipped | SampleOutcome::Unpaid | SampleOutcome::TooLarge => {}
+            SampleOutcome::InSight(since) => {
+                for watcher in watchers.filter(|it| it.in_sight_at >= since) {
+                    watcher.in_sight_at = position.max(watcher.in_sight_at);
+                }
+            }
             SampleOutcome::Failed(error) => {
                 // Each then restores its view, and is told which query cannot be in it.
                 let error = no_longer_possible(&error);
@@ -338,33 +417,13 @@ impl Gateway {
                     if let Some(pieces) = pieces {
                         watcher.has_last = self.send_sample(watcher, position, pieces);
                     }
+                    if watcher.has_last {
+                        watcher.in_sight_at = position;
+                    }
                 }
                 series.last = Some((position, digests));
             }
         }
-    }
-
-    /// It does not if the client has yet to read what it has been sent.
-    fn send_sample(&mut self, to: &SampleWatcher, position: Position, pieces: &Bytes) -> bool {
-        let (slot, room) = (
-            to.ticket.slot(),
-            self.process.config.tuning.client_backlog_bytes,
-        );
-        let connection = &mut self.connections[slot];
-        if connection.outbox.backlogged_since.is_some()
-            || !connection.outbox.take_room_for_rows(pieces.len(), room)
-        {
-            reached("node: a slow reader misses a sample");
-            return false;
-        }
-        let message = ServerMessage::Sampled {
-            query: to.query,
-            position,
-            pieces: pieces.clone(),
-        };
-        self.say(slot, &message);
-        self.connections[slot].count_unsent();
-        true
     }
 }
 
@@ -377,11 +436,31 @@ mod tests {
     use std::time::Duration;
 
     use reprise_query::Catalog;
-    use reprise_types::{Field, Identity, Index, Schema, Table, TableKind, Type, Visibility};
+    use reprise_types::upgrade::Plan;
+    use reprise_types::{
+        Field, Identity, Index, Schema, Table, TableId, TableKind, Type, Visibility,
+    };
 
     use super::*;
 
     const WORLD: WorldId = WorldId::DIRECTORY;
+
+    fn schema(names: &[&str]) -> Arc<Schema> {
+        let table = |name: &&str| Table {
+            name: (*name).to_owned(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: vec![Field::new("id", Type::U32)],
+            indexes: vec![Index {
+                name: "by_id".to_owned(),
+                columns: vec![0],
+                unique: true,
+            }],
+            auto_increment: None,
+        };
+        let (tables, reducers) = (names.iter().map(table).collect(), Vec::new());
+        Arc::new(Schema { tables, reducers })
+    }
 
     /// Has each player watch a query of their own, which last read so many rows. All are then due.
     fn watching(players: &[(u128, usize)]) -> (Sampling, Vec<Subscription>) {
@@ -393,20 +472,7 @@ mod tests {
         players: &[(u128, usize)],
         gap_ms: impl Fn(u64) -> u64,
     ) -> (Sampling, Vec<Subscription>) {
-        let table = Table {
-            name: "spot".to_owned(),
-            kind: TableKind::Rows,
-            visibility: Visibility::Public,
-            columns: vec![Field::new("id", Type::U32)],
-            indexes: vec![Index {
-                name: "by_id".to_owned(),
-                columns: vec![0],
-                unique: true,
-            }],
-            auto_increment: None,
-        };
-        let (tables, reducers) = (vec![table], Vec::new());
-        let catalog = Catalog::new(Schema { tables, reducers }.into()).unwrap();
+        let catalog = Catalog::new(schema(&["spot"])).unwrap();
         let (mut sampling, mut subscriptions) = (Sampling::default(), Vec::new());
         for (id, &(player, rows)) in (1..).zip(players) {
             let (sql, player) = (
@@ -417,7 +483,7 @@ mod tests {
                 catalog.live(&sql, player).unwrap(),
                 (Ticket(id), QueryId(0), player.into()),
             );
-            subscriptions.push(sampling.add(WORLD, watcher, query, Position(0), Moment(0)));
+            subscriptions.push(sampling.add(WORLD, watcher, query, [Position(0); 2], Moment(0)));
             sampling.of(WORLD).series.get_mut(&id).unwrap().rows = rows;
         }
         sampling
@@ -429,6 +495,20 @@ mod tests {
     fn next_round(sampling: &mut Sampling, size: usize) -> Vec<u64> {
         let (taken, _) = sampling.of(WORLD).take_round(size);
         taken.iter().map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn a_series_keeps_its_turn_at_a_publish_and_reads_its_table_by_the_new_number() {
+        let (mut sampling, mut watched) = watching(&[(1, 10), (2, 10)]);
+        let plan = Plan::new(schema(&["spot"]), schema(&["added", "spot"]), &[]).unwrap();
+        watched.pop();
+
+        sampling.carry_over(WORLD, &Passage::new(&plan, |_| false));
+
+        let (_, requests) = sampling.of(WORLD).take_round(0);
+        let tables = requests.iter().flat_map(|it| it.query.tables());
+        assert_eq!(BTreeSet::from_iter(tables), [TableId(1)].into());
+        assert_eq!(requests.len(), 1);
     }
 
     #[test]

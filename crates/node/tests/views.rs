@@ -266,6 +266,7 @@ fn a_watcher_who_has_read_too_much_keeps_no_sample_from_the_others() {
         payers: payers.iter().map(|&it| it.into()).collect(),
         last: None,
         wants_whole: true,
+        check: None,
     };
 
     let round = ToViews::Sample(SampleRound {
@@ -573,9 +574,9 @@ impl Rig {
             ToGateway::Switched(it) => {
                 return self.catalog = Some((it.catalog_version, it.catalog.clone()));
             }
-            ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
+            ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.at.position),
             ToGateway::Advanced(it) if !it.notices.is_empty() => {
-                Heard::ChangesAndReply(it.position)
+                Heard::ChangesAndReply(it.at.position)
             }
             ToGateway::Advanced(it) if !it.changes.overrun().is_empty() => return,
             ToGateway::Done(_, Done::Watching(Ok(it))) if it.resumed => Heard::Resumed,

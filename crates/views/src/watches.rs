@@ -17,7 +17,7 @@ use reprise_actor::{
     Reader, Tallied, Ticket, ToGateway, ToViews, Unloaded, Watch, Watching,
 };
 use reprise_query::{
-    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Watcher,
+    ChangeLog, Cost, FeedChanges, FeedId, Feeds, History, LiveQuery, Loader, Passage, Past, Watcher,
 };
 use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
@@ -158,6 +158,11 @@ impl Watches {
 
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
         self.recorder.record(changes, effects);
+    }
+
+    /// What has happened to a query's tables since a position, if that is still known.
+    pub(super) fn past_of(&mut self, query: &LiveQuery, since: Position) -> Option<Past> {
+        (self.recorder.history()).since_for(since, std::slice::from_ref(query))
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
@@ -398,7 +403,7 @@ impl Watches {
         };
         let restoring = Restoring::of(&watch);
         let (ticket, load) = (watch.ticket, self.plan_load(&watch, &feeds));
-        let loading = Loading::new(watch, feeds, reader.position, load.past.is_some());
+        let loading = Loading::new(watch, feeds, reader.at.position, load.past.is_some());
 
         let inline = || load.run_inline(reader.tables, reader.inline.clone(), &permit);
         if let Some(rows) = (!is_for_a_job).then(inline).flatten() {
@@ -581,8 +586,8 @@ impl Watches {
         reader: &Reader<'_>,
     ) -> Watching {
         Watching {
-            position: reader.position,
-            read_at: reader.position,
+            at: reader.at,
+            read_at: reader.at.position,
             catalog_version: reader.catalog_version,
             lane: self.lane,
             resumed: true,
