@@ -22,6 +22,10 @@ pub(crate) const SHUNNED: Duration = Duration::from_secs(1);
 pub(crate) const PROMPT_TRIES: u32 = 3;
 /// How long the nodes that serve the world may mostly be out of reach before another is asked where it is.
 pub(crate) const STRANGER_WAIT: Duration = Duration::from_secs(5);
+/// The longest that a node holds a client while its copy has no primary.
+pub(crate) const MAX_HOLD: Duration = Duration::from_secs(10);
+/// Once this many nodes in a row have not answered, the rest are dialled as seldom as silent ones.
+pub(crate) const MAX_UNANSWERED: u32 = 5;
 /// How often in a row a load balancer may fail before nodes that have never been reached are tried.
 pub(crate) const FRONT_DOOR_TRIES: u32 = 4;
 /// How long a world that has welcomed the client may be unknown, as while it is restored under its name.
@@ -34,11 +38,13 @@ pub(crate) const FIRST_DECLINE: Duration = Duration::from_secs(1);
 pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 
 /// Sockets that may be opening, or holding their hello, at once.
-pub(crate) const MAX_ATTEMPTS: usize = 2;
-/// How long a socket may take to open.
-pub(crate) const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the very first has to itself, since the client does not know its round trip yet.
-pub(crate) const FIRST_OPENING_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_ATTEMPTS: usize = 4;
+/// No other is opened while the nodes of this many are refusing.
+pub(crate) const MAX_REFUSING: usize = 2;
+/// How long a socket may take to open, and how long it is then kept without a hello.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long each has to itself, while the client does not know its round trip.
+pub(crate) const FIRST_OPENING_WAIT: Duration = Duration::from_millis(400);
 /// The least that a silent link is given to recover, once another node has said that it reaches that one.
 /// It covers two losses in a row of one packet.
 pub(crate) const RECOVERY_WAIT: Duration = Duration::from_millis(600);

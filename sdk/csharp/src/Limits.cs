@@ -51,6 +51,10 @@ namespace Reprise
         public const int PromptTries = 3;
         /// <summary>How long the nodes that serve the world may mostly be out of reach before another is asked where it is.</summary>
         public const double StrangerWait = 5000;
+        /// <summary>The longest that a node holds a client while its copy has no primary.</summary>
+        public const double MaxHold = 10000;
+        /// <summary>Once this many nodes in a row have not answered, the rest are dialled as seldom as silent ones.</summary>
+        public const int MaxUnanswered = 5;
         /// <summary>How often in a row a load balancer may fail before nodes that have never been reached are tried.</summary>
         public const int FrontDoorTries = 4;
         /// <summary>How long a world that has welcomed the client may be unknown, as while it is restored.</summary>
@@ -62,11 +66,13 @@ namespace Reprise
         public const double MaxDecline = 256000;
 
         /// <summary>Sockets that may be opening, or holding their hello, at once.</summary>
-        public const int MaxAttempts = 2;
-        /// <summary>How long a socket may take to open.</summary>
-        public const double OpeningTimeout = 10000;
-        /// <summary>How long the very first has to itself, since the client does not know its round trip yet.</summary>
-        public const double FirstOpeningWait = 1000;
+        public const int MaxAttempts = 4;
+        /// <summary>No other is opened while the nodes of this many are refusing.</summary>
+        public const int MaxRefusing = 2;
+        /// <summary>How long a socket may take to open, and how long it is then kept without a hello.</summary>
+        public const double AttemptTimeout = 10000;
+        /// <summary>How long each has to itself, while the client does not know its round trip.</summary>
+        public const double FirstOpeningWait = 400;
         /// <summary>The least that a silent link is given to recover, once another node has said that it reaches that one.</summary>
         public const double RecoveryWait = 600;
         /// <summary>A link that has been in doubt for this long is closed, even if there is nothing to replace it with.</summary>

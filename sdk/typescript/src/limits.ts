@@ -31,6 +31,10 @@ export const SHUNNED_MS = 1000;
 export const PROMPT_TRIES = 3;
 /** How long the nodes that serve the world may mostly be out of reach before another is asked where it is. */
 export const STRANGER_WAIT_MS = 5000;
+/** The longest that a node holds a client while its copy has no primary. */
+export const MAX_HOLD_MS = 10_000;
+/** Once this many nodes in a row have not answered, the rest are dialled as seldom as silent ones. */
+export const MAX_UNANSWERED = 5;
 /** How often in a row a load balancer may fail before nodes that have never been reached are tried. */
 export const FRONT_DOOR_TRIES = 4;
 /** How long a world that has welcomed the client may be unknown, as while it is restored. */
@@ -42,11 +46,13 @@ export const FIRST_DECLINE_MS = 1000;
 export const MAX_DECLINE_MS = 256_000;
 
 /** Sockets that may be opening, or holding their hello, at once. */
-export const MAX_ATTEMPTS = 2;
-/** How long a socket may take to open. */
-export const OPENING_TIMEOUT_MS = 10_000;
-/** How long the very first has to itself, since the client does not know its round trip yet. */
-export const FIRST_OPENING_WAIT_MS = 1000;
+export const MAX_ATTEMPTS = 4;
+/** No other is opened while the nodes of this many are refusing. */
+export const MAX_REFUSING = 2;
+/** How long a socket may take to open, and how long it is then kept without a hello. */
+export const ATTEMPT_TIMEOUT_MS = 10_000;
+/** How long each has to itself, while the client does not know its round trip. */
+export const FIRST_OPENING_WAIT_MS = 400;
 /** The least that a silent link is given to recover, once another node has said that it reaches that one. */
 export const RECOVERY_WAIT_MS = 600;
 /** A link that has been in doubt for this long is closed, even if there is nothing to replace it with. */

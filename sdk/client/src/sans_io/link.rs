@@ -21,6 +21,8 @@ pub(super) struct Link {
     pub(super) id: LinkId,
     pub(super) url: String,
     pub(super) dialled_at: Moment,
+    /// Its node was silent already. Such a socket holds up no try at another node.
+    pub(super) is_repeat: bool,
     pub(super) opened_at: Option<Moment>,
     /// Which node it is, if that speaks minor version 3.
     pub(super) node: Option<NodeId>,
@@ -47,11 +49,12 @@ pub(super) enum Phase {
 }
 
 impl Link {
-    pub(super) fn new(id: LinkId, url: String, now: Moment) -> Self {
+    pub(super) fn new(id: LinkId, url: String, is_repeat: bool, now: Moment) -> Self {
         Self {
             id,
             url,
             dialled_at: now,
+            is_repeat,
             opened_at: None,
             node: None,
             standing: Standing::default(),
@@ -146,11 +149,12 @@ impl Core {
         self.watch.restart(opening, now);
         self.watch.set_owed(true, true, now);
         self.clock.link_began();
+        self.hellos += 1;
         let hello = ClientMessage::Hello {
             version: VERSION,
             token: self.config.token.clone(),
             claim: self.claim,
-            attachment: link.id.0.into(),
+            attachment: self.hellos,
         };
         self.outbox.send(link.id, &hello);
         self.link = Some(link);
@@ -326,6 +330,7 @@ impl Core {
             identity: welcome.identity,
             session: welcome.session,
         });
+        self.close_attempts();
         Ok(())
     }
 
@@ -421,7 +426,7 @@ impl Core {
         }
     }
 
-    fn leave_for(&mut self, refusal: Error, now: Moment) {
+    pub(super) fn leave_for(&mut self, refusal: Error, now: Moment) {
         self.leave(refusal.clone(), Failure::Refused(&refusal), now);
     }
 

@@ -58,8 +58,10 @@ pub struct Core {
     needs_link: bool,
     /// The node whose invitation it is taking up.
     invited_to: Option<String>,
-    /// How many links there have been. Each one's number is also its attachment to the session.
+    /// How many links there have been.
     links: u32,
+    /// How many have had a hello. Each one's number among those is its attachment to the session.
+    hellos: u64,
     watch: Watch,
     clock: Clock,
     claim: Claim,
@@ -98,6 +100,7 @@ impl Core {
             needs_link: false,
             invited_to: None,
             links: 0,
+            hellos: 0,
             watch: Watch::new(config.patience, now),
             clock: Clock::default(),
             claim: new_claim(&mut random),
@@ -225,6 +228,7 @@ impl Core {
         let is_opening = |it: &Link| it.id == link && it.opened_at.is_none() && !it.is_broken;
         if let Some(place) = self.attempts.iter().position(is_opening) {
             self.attempts[place].opened_at = Some(now);
+            self.nodes.reached(&self.attempts[place].url);
             if self.link.is_none() {
                 self.move_to(place, now);
             }

@@ -1,9 +1,12 @@
 //! Which node to try next, and when.
 //!
+//! Each node is due at a time of its own, and the one that is due first is dialled. So a silent node, which is dialled
+//! again ever more seldom, keeps the client from no other.
+//!
 //! There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and each
 //! attempt adds to it. But the first few that have not been tried yet are tried at once.
 //!
-//! A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+//! A client that knows which nodes serve its world keeps to those. It asks another, a stranger, only when
 //! most of them have been out of reach for a while, since the world may have moved.
 
 use std::time::Duration;
@@ -13,10 +16,11 @@ use rand_chacha::ChaCha8Rng;
 use reprise_types::{Error, ErrorCode, Moment};
 
 use super::asked_pause;
+use super::link::Link;
 use crate::limits::{
     BACKOFF, BACKOFF_DIVISOR, FAILURE_REMEMBERED, FIRST_DECLINE, FRONT_DOOR_TRIES,
-    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, PRESENCE, PROMPT_TRIES, SHUNNED,
-    STRANGER_WAIT,
+    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, MAX_HOLD, MAX_UNANSWERED, PRESENCE,
+    PROMPT_TRIES, SHUNNED, STRANGER_WAIT,
 };
 
 /// Every node that the client knows of.
@@ -41,12 +45,47 @@ struct Search {
     backoff_until: Option<Moment>,
     /// Which of the untried nodes need not wait for that.
     exempt: Exempt,
+    /// Those that have earned a back-off.
     failures: u32,
-    /// When a stranger was last tried, or a node answered while most of the world's were in reach.
+    /// How many nodes in a row have been dialled, and have not answered.
+    unanswered: u32,
+    /// When strangers were last asked, or a node answered while most of the world's were in reach.
     informed_at: Moment,
-    asks_stranger: bool,
-    /// The strangers since then whose sockets have broken.
-    passed_over: u32,
+    /// The strangers that have been dialled since then.
+    strangers_dialled: u32,
+}
+
+/// The sockets that the client has.
+pub(super) struct Sockets<'a> {
+    /// The one that has had the hello.
+    pub(super) link: Option<&'a Link>,
+    /// Since when its node has been holding the client, if that node still answers.
+    pub(super) held_since: Option<Moment>,
+    pub(super) attempts: &'a [Link],
+    /// How long a socket has to itself.
+    pub(super) head_start: Duration,
+}
+
+impl Sockets<'_> {
+    fn lead_to(&self, url: &str) -> bool {
+        (self.link.into_iter().chain(self.attempts)).any(|it| it.url == url)
+    }
+
+    fn are_refused_by(&self, url: &str) -> bool {
+        self.held_since.is_some() && self.link.is_some_and(|it| it.url == url)
+            || (self.attempts.iter()).any(|it| it.url == url && it.standing.is_refusing)
+    }
+}
+
+/// What has come of the last try at a node in this search.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Reach {
+    /// It has answered, or has not been dialled.
+    #[default]
+    Presumed,
+    /// Nothing yet, or the client has given up waiting.
+    Silent,
+    Broken,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,11 +120,12 @@ struct Node {
     failed_at: Option<Moment>,
     /// Whether it has failed in this search.
     is_tried: bool,
-    /// Whether it last did so without a word.
-    is_unreached: bool,
+    reach: Reach,
+    /// Whether it was a stranger when it was last dialled.
+    was_stranger: bool,
     /// It has asked to be left alone until then.
     rests_until: Option<Moment>,
-    /// Of all the nodes, the one whose turn comes first is tried.
+    /// Of the nodes that are due together, the one whose turn comes first is tried.
     turn: Option<Moment>,
     /// Settles a tie, so that clients spread out.
     lot: f64,
@@ -132,7 +172,7 @@ impl Nodes {
     /// Whether to take up an invitation. One to a node that this client cannot reach would cost it
     /// a socket each time.
     pub(super) fn accept_invitation(&mut self, url: &str, now: Moment) -> bool {
-        let is_open = self.open().any(|node| node.url == url);
+        let is_open = (self.known.iter()).any(|it| it.url == url && !self.is_hidden(it));
         let Some(node) = self.find(url).filter(|_| is_open) else {
             return false;
         };
@@ -155,12 +195,12 @@ impl Nodes {
             backoff_until: None,
             exempt: Exempt::FirstFew,
             failures: 0,
+            unanswered: 0,
             informed_at: now,
-            asks_stranger: false,
-            passed_over: 0,
+            strangers_dialled: 0,
         });
         for node in &mut self.known {
-            (node.is_tried, node.is_unreached, node.lot) = (false, false, self.random.random());
+            (node.is_tried, node.reach, node.lot) = (false, Reach::Presumed, self.random.random());
             node.turn = node.turn.filter(|&turn| now < turn + FAILURE_REMEMBERED);
         }
     }
@@ -178,58 +218,88 @@ impl Nodes {
         self.has_been_welcomed && self.searched_for(at) < PRESENCE
     }
 
-    /// How long a socket that is still opening holds up a try at `next`. That grows with the search. But a node that
-    /// answers may serve at any moment, so it is held up no longer than by a present player's back-off.
-    pub(super) fn head_start(&self, dialled_at: Moment, next: &str) -> Duration {
-        let answers = |it: &Node| it.url == next && it.is_tried && !it.is_unreached;
-        let longest = match self.is_present(dialled_at) && self.known.iter().any(answers) {
-            true => MAX_BACKOFF_WHILE_PRESENT,
-            false => BACKOFF.1,
-        };
-        self.searched_for(dialled_at).min(longest)
+    /// The node to try next, and the time before which it should be left alone.
+    pub(super) fn next(&self, sockets: &Sockets<'_>) -> Option<(&str, Option<Moment>)> {
+        let search = self.search.as_ref()?;
+        // A front door that is silent may be one node by another name, so it takes turns with the nodes' own URLs.
+        let is_door_silent = (sockets.attempts.last())
+            .is_some_and(|it| it.opened_at.is_none() && self.front_door.as_ref() == Some(&it.url));
+        let asks_all = search.exempt == Exempt::All;
+        let may_have_moved = !self.are_most_in_reach();
+        // A node that is refusing on an open socket will say when that ends, so another would only cost it a
+        // handshake. That is not so of a proxy, whose next socket may go to another node.
+        let is_awaited =
+            |node: &Node| self.serving.contains(&node.url) && sockets.are_refused_by(&node.url);
+
+        let worth_trying = (self.known.iter())
+            .filter(|it| is_door_silent || !self.is_hidden(it))
+            .filter(|it| asks_all || may_have_moved || !self.is_stranger(it))
+            .filter(|it| !is_awaited(it));
+        let (due, node) = worth_trying
+            .map(|it| (self.due(it, search, sockets), it))
+            .min_by_key(|(due, it)| (*due, sockets.lead_to(&it.url), it.turn, it.lot.to_bits()))?;
+        Some((&node.url, due))
     }
 
-    /// The node to try next, and the time before which it should be left alone. It is one that
-    /// the client has a socket to only if there is no other.
-    ///
-    /// A node that `is_refusing` on an open socket will say when that ends, so another would only cost it a handshake.
-    /// That is not so of a proxy, whose next socket may go to another node.
-    pub(super) fn next(
-        &self,
-        is_in_use: impl Fn(&str) -> bool,
-        is_refusing: impl Fn(&str) -> bool,
-    ) -> Option<(&str, Option<Moment>)> {
-        let search = self.search.as_ref()?;
-        let is_awaited = |node: &Node| self.serving.contains(&node.url) && is_refusing(&node.url);
-        let is_wanted = |node: &Node| {
-            search.exempt == Exempt::All || self.is_stranger(node) == search.asks_stranger
-        };
-        let rank = |node: &Node| {
-            (
-                !is_wanted(node),
-                is_awaited(node),
-                is_in_use(&node.url),
-                node.turn,
-                node.lot.to_bits(),
-            )
-        };
-        let node = self.open().min_by_key(|node| rank(node));
-        let node = node.filter(|it| !is_awaited(it))?;
-        let must_wait = match search.exempt {
+    fn due(&self, node: &Node, search: &Search, sockets: &Sockets<'_>) -> Option<Moment> {
+        let must_back_off = match search.exempt {
             Exempt::None => true,
             Exempt::FirstFew => node.is_tried || search.failures >= PROMPT_TRIES,
             Exempt::All => node.is_tried,
         };
-        let backoff_until = search.backoff_until.filter(|_| must_wait);
-        Some((&node.url, node.rests_until.max(backoff_until)))
+        // A stranger can only be asked with a hello, for which the client would give up a place that is held for it.
+        let hold_ends = sockets.held_since.map(|since| since + MAX_HOLD);
+        let strangers_turn = hold_ends.max(Some(search.informed_at + STRANGER_WAIT));
+        let must_await_turn = search.exempt != Exempt::All && self.is_stranger(node);
+
+        // A client that no node answers suspects itself, or a crowd, and slows down.
+        let is_repeat = node.reach == Reach::Silent || sockets.lead_to(&node.url);
+        let paced_until = if is_repeat || search.unanswered >= MAX_UNANSWERED {
+            sockets.attempts.last().map(|newest| {
+                let grown = self.searched_for(newest.dialled_at).min(BACKOFF.1);
+                newest.dialled_at + grown.max(sockets.head_start)
+            })
+        } else {
+            let newest = sockets.attempts.iter().rfind(|it| !it.is_repeat);
+            newest.map(|it| it.dialled_at + sockets.head_start)
+        };
+
+        (node.rests_until.max(paced_until))
+            .max(search.backoff_until.filter(|_| must_back_off))
+            .max(strangers_turn.filter(|_| must_await_turn))
     }
 
-    /// A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is
-    /// settled as that node is dialled.
-    pub(super) fn dialled(&mut self, now: Moment) {
-        let next_try = now + self.searched_for(now).min(BACKOFF.1);
-        if let Some(search) = self.search.as_mut().filter(|_| self.serving.len() == 1) {
-            search.asks_stranger |= next_try >= search.informed_at + STRANGER_WAIT;
+    /// Returns whether that is a repeat, since the node is silent.
+    pub(super) fn dialled(&mut self, url: &str, now: Moment) -> bool {
+        let is_stranger = self.strangers().any(|it| it.url == url);
+        let most_strangers = PROMPT_TRIES.min(self.strangers().count() as u32);
+        let Some(node) = self.find(url) else {
+            return false;
+        };
+        let is_repeat = node.reach == Reach::Silent;
+        (node.reach, node.was_stranger) = (Reach::Silent, is_stranger);
+
+        if let Some(search) = &mut self.search {
+            search.unanswered += u32::from(!is_repeat);
+            search.strangers_dialled += u32::from(is_stranger);
+            // A stranger that is not there says nothing of the world, so a few may be tried in a row.
+            let is_last = search.strangers_dialled >= most_strangers
+                || search.unanswered >= MAX_UNANSWERED
+                || is_repeat;
+            if is_stranger && is_last {
+                (search.informed_at, search.strangers_dialled) = (now, 0);
+            }
+        }
+        is_repeat
+    }
+
+    /// A socket to the node has opened.
+    pub(super) fn reached(&mut self, url: &str) {
+        if let Some(node) = self.find(url) {
+            node.reach = Reach::Presumed;
+        }
+        if let Some(search) = &mut self.search {
+            search.unanswered = 0;
         }
     }
 
@@ -256,10 +326,7 @@ impl Nodes {
 
     pub(super) fn failed(&mut self, url: &str, failure: Failure<'_>, now: Moment) {
         let searched = self.searched_for(now);
-        let is_stranger = self
-            .known
-            .iter()
-            .any(|it| it.url == url && self.is_stranger(it));
+        let is_stranger = self.strangers().any(|it| it.url == url);
         let is_present = self.is_present(now);
         let longest = match is_present {
             true => MAX_BACKOFF_WHILE_PRESENT,
@@ -283,42 +350,38 @@ impl Nodes {
         if exempt == Exempt::All && self.search.as_ref().is_some_and(|it| it.exempt != exempt) {
             self.known.iter_mut().for_each(|it| it.is_tried = false);
         }
-        let has_answered = matches!(failure, Failure::Refused(_));
+        let reach = match failure {
+            Failure::Silent => Reach::Silent,
+            Failure::Broken => Reach::Broken,
+            Failure::Refused(_) => Reach::Presumed,
+        };
+        let mut was_stranger = false;
         if let Some(node) = self.find(url) {
-            (node.failures, node.is_unreached) = (node.failures.saturating_add(1), !has_answered);
+            (node.failures, node.reach) = (node.failures.saturating_add(1), reach);
             (node.failed_at, node.is_tried) = (Some(now), true);
             (node.rests_until, node.turn) = (Some(now + asked), Some(now + asked + shunned));
+            was_stranger = node.was_stranger && is_stranger;
         }
 
-        let is_informed = is_stranger || has_answered && self.are_most_in_reach();
+        let is_informed = reach == Reach::Presumed && (is_stranger || self.are_most_in_reach());
         // Only a node that serves the world can know that a session has ended.
         if is_stranger
             && matches!(failure, Failure::Refused(it) if it.code == ErrorCode::SessionExpired)
         {
             self.serving.push(url.to_owned());
         }
-        let strangers = self.known.iter().filter(|it| self.is_stranger(it)).count() as u32;
-        let Some(search) = &mut self.search else {
+        let Some(search) = self.search.as_mut().filter(|_| reach != Reach::Silent) else {
             return;
         };
-        search.failures = search.failures.saturating_add(1);
-        // A stranger that is not there has said nothing of the world, and has cost no wait.
-        let is_absent = is_stranger && search.asks_stranger && matches!(failure, Failure::Broken);
-        if is_absent && search.passed_over + 1 < strangers.min(PROMPT_TRIES) {
-            search.passed_over += 1;
-            return;
-        }
+        (search.unanswered, search.exempt) = (0, exempt);
         if is_informed {
-            (search.informed_at, search.asks_stranger, search.passed_over) = (now, false, 0);
+            (search.informed_at, search.strangers_dialled) = (now, 0);
         }
-        search.asks_stranger |= now >= search.informed_at + STRANGER_WAIT;
-        if !matches!(failure, Failure::Silent) {
-            let all_wait = if exempt == Exempt::None {
-                asked
-            } else {
-                Duration::ZERO
-            };
-            (search.backoff_until, search.exempt) = (Some(now + all_wait + backoff), exempt);
+        // Strangers are asked seldom, and that one does not serve says nothing of the world's own nodes.
+        if !was_stranger || exempt != Exempt::FirstFew {
+            let all_wait = asked * u32::from(exempt == Exempt::None);
+            search.failures = search.failures.saturating_add(1);
+            search.backoff_until = Some(now + all_wait + backoff);
         }
     }
 
@@ -332,21 +395,25 @@ impl Nodes {
     fn are_most_in_reach(&self) -> bool {
         let serving = || (self.known.iter()).filter(|it| self.serving.contains(&it.url));
         let count = serving().count();
-        count > 1 && 2 * serving().filter(|it| it.is_unreached).count() < count
+        count > 1 && 2 * serving().filter(|it| it.reach != Reach::Presumed).count() < count
     }
 
     fn is_stranger(&self, node: &Node) -> bool {
         !self.serving.is_empty() && !self.serving.contains(&node.url) && !node.is_proxy
     }
 
-    /// Those that are worth trying. Behind a load balancer the nodes' own URLs are usually out of reach, and each
-    /// would cost a time-out.
-    fn open(&self) -> impl Iterator<Item = &Node> {
-        let is_door = |node: &&Node| self.front_door.as_ref() == Some(&node.url);
-        let door = self.known.iter().find(is_door);
-        let is_door_open = door
-            .is_some_and(|it| it.failures < FRONT_DOOR_TRIES && !self.serving.contains(&it.url));
-        (self.known.iter()).filter(move |node| !is_door_open || node.is_given || node.has_welcomed)
+    fn strangers(&self) -> impl Iterator<Item = &Node> {
+        self.known.iter().filter(|it| self.is_stranger(it))
+    }
+
+    /// Behind a load balancer the nodes' own URLs are usually out of reach, or not meant for players.
+    fn is_hidden(&self, node: &Node) -> bool {
+        let is_open_door = |it: &Node| {
+            self.front_door.as_ref() == Some(&it.url)
+                && it.failures < FRONT_DOOR_TRIES
+                && !self.serving.contains(&it.url)
+        };
+        !node.is_given && !node.has_welcomed && self.known.iter().any(is_open_door)
     }
 
     fn find(&mut self, url: &str) -> Option<&mut Node> {

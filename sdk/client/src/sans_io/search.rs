@@ -3,14 +3,16 @@
 //! A hello takes the session from whichever link has it, and opening a socket takes nothing. So a client whose
 //! link is in doubt keeps it, and opens another to a node that says how things stand. It moves only if that is
 //! better, and a link that recovers meanwhile has cost no view and no call.
+//!
+//! The other sockets are kept until the client is welcomed, so that a quick refusal cuts no slow node short.
 
 use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, ErrorCode, Moment, probe};
 
 use super::Core;
 use super::link::{Link, Phase};
-use super::nodes::Failure;
-use crate::limits::{MAX_ATTEMPTS, OPENING_TIMEOUT};
+use super::nodes::{Failure, Sockets};
+use crate::limits::{ATTEMPT_TIMEOUT, MAX_ATTEMPTS, MAX_REFUSING};
 use crate::{Event, LinkId, Output};
 
 impl Core {
@@ -50,21 +52,16 @@ impl Core {
     }
 
     pub(super) fn attempts_deadline(&self) -> Option<Moment> {
-        let each = self.attempts.iter().filter_map(|it| match it.opened_at {
-            Some(_) => self.ready_at(it),
-            None => Some(it.dialled_at + OPENING_TIMEOUT),
-        });
+        let each = (self.attempts.iter()).flat_map(|it| [Some(expiry(it)), self.ready_at(it)]);
         let cut_off = self.cut_off_until().filter(|_| !self.needs_link);
-        (each.chain(cut_off))
+        (each.flatten().chain(cut_off))
             .chain(self.next_dial().and_then(|(_, at)| at))
             .min()
     }
 
     fn is_spent(&self, attempt: &Link, now: Moment) -> bool {
         let is_invited = self.invited_to.as_ref() == Some(&attempt.url);
-        attempt.is_broken
-            || attempt.opened_at.is_none() && now >= attempt.dialled_at + OPENING_TIMEOUT
-            || is_invited && attempt.standing.is_refusing
+        attempt.is_broken || now >= expiry(attempt) || is_invited && attempt.standing.is_refusing
     }
 
     /// A link whose hello is only being held has no view that would be worth waiting for.
@@ -76,14 +73,16 @@ impl Core {
 
     /// From when a socket is better than the link that the client has, if it is going to be.
     fn ready_at(&self, attempt: &Link) -> Option<Moment> {
-        let opened_at = attempt.opened_at?;
+        let is_wanted = self.needs_link || self.invited_to.is_some();
+        let opened_at = attempt.opened_at.filter(|_| is_wanted)?;
         let Some(link) = self.link.as_ref().filter(|it| it.node.is_some()) else {
             // Nobody can be asked about a node that has not said which it is.
             return (self.link.is_none() || !attempt.standing.is_refusing).then_some(opened_at);
         };
         let opening = opened_at.since(attempt.dialled_at);
         match attempt.node {
-            None => Some(opened_at + self.watch.answer_wait()),
+            // It may be an older node, or only busy. So a node that answers is not left for it.
+            None => (self.watch.is_in_doubt()).then(|| opened_at + self.watch.answer_wait()),
             Some(_) if attempt.standing.is_refusing => None,
             Some(_) if self.has_reason_to_move(link, attempt) => Some(opened_at),
             Some(_) => {
@@ -101,42 +100,42 @@ impl Core {
 
     /// Where to open a socket next, and the time before which not to.
     fn next_dial(&self) -> Option<(&str, Option<Moment>)> {
-        let Some(newest) = self.attempts.last() else {
-            let invited = self.invited_to.as_deref().map(|url| (url, None));
-            return invited.or_else(|| self.needs_link.then(|| self.next_node())?);
-        };
-        let is_usable = |it: &Link| it.opened_at.is_some() && !it.standing.is_refusing;
-        let is_full = self.attempts.len() == MAX_ATTEMPTS && newest.opened_at.is_some();
-        if !self.needs_link || is_full || self.attempts.iter().any(is_usable) {
-            return None;
+        if let Some(url) = (self.invited_to.as_deref()).filter(|_| self.attempts.is_empty()) {
+            return Some((url, None));
         }
-        let (url, rests_until) = self.next_node()?;
-        let head_start = self.nodes.head_start(newest.dialled_at, url);
-        let wait = self.watch.opening_wait().max(head_start);
-        Some((url, rests_until.max(Some(newest.dialled_at + wait))))
+        let is_usable = |it: &Link| it.node.is_some() && !it.standing.is_refusing;
+        let refusing = self.attempts.iter().filter(|it| it.standing.is_refusing);
+        let has_enough = refusing.count() >= MAX_REFUSING || self.attempts.iter().any(is_usable);
+        (self.needs_link && !has_enough).then(|| self.nodes.next(&self.sockets()))?
     }
 
-    fn next_node(&self) -> Option<(&str, Option<Moment>)> {
-        let links = || self.link.iter().chain(&self.attempts);
-        let refuses = |it: &Link| match it.phase {
-            Phase::Attempted => it.standing.is_refusing,
-            _ => it.cut_off_at.is_some() && !self.watch.is_in_doubt(),
-        };
-        self.nodes.next(
-            |url| links().any(|it| it.url == url),
-            |url| links().any(|it| it.url == url && refuses(it)),
-        )
+    fn sockets(&self) -> Sockets<'_> {
+        Sockets {
+            link: self.link.as_ref(),
+            held_since: self.held_since(),
+            attempts: &self.attempts,
+            head_start: self.watch.opening_wait(),
+        }
     }
 
-    /// It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is.
+    /// Since when the link's node has been cut off, if it still answers and so will say when that ends.
+    fn held_since(&self) -> Option<Moment> {
+        (self.link.as_ref()?.cut_off_at).filter(|_| !self.watch.is_in_doubt())
+    }
+
+    /// It is the second oldest attempt that makes way, so that the oldest has time to finish however far away its node is.
     fn dial(&mut self, url: String, now: Moment) {
         if self.attempts.len() == MAX_ATTEMPTS {
-            self.give_up_attempt(MAX_ATTEMPTS - 1, Failure::Silent, now);
+            let mut awaited =
+                (0..MAX_ATTEMPTS).filter(|&it| !self.attempts[it].standing.is_refusing);
+            let place = awaited.nth(1).expect("few are refusing");
+            self.give_up_attempt(place, Failure::Silent, now);
         }
-        self.nodes.dialled(now);
         self.links += 1;
         let link = LinkId(self.links);
-        self.attempts.push(Link::new(link, url.clone(), now));
+        let is_repeat = self.nodes.dialled(&url, now);
+        self.attempts
+            .push(Link::new(link, url.clone(), is_repeat, now));
         self.outbox.push(Output::Open { link, url });
     }
 
@@ -163,7 +162,8 @@ impl Core {
     /// Remembers why a node has turned the client away, and tells the game if that means a wait outside.
     pub(super) fn refused(&mut self, reason: Error, now: Moment) {
         if reason.code == ErrorCode::Overloaded && self.link.is_none() {
-            let retry_at = self.next_node().and_then(|(_, at)| at).unwrap_or(now);
+            let next = self.nodes.next(&self.sockets());
+            let retry_at = next.and_then(|(_, at)| at).unwrap_or(now);
             self.outbox.tell(Event::Waiting {
                 reason: reason.clone(),
                 retry_in: retry_at.since(now),
@@ -180,7 +180,7 @@ impl Core {
     }
 
     pub(super) fn close_attempts(&mut self) {
-        (self.invited_to, self.needs_link) = (None, false);
+        self.invited_to = None;
         for attempt in self.attempts.drain(..) {
             self.outbox.push(Output::Close { link: attempt.id });
         }
@@ -195,13 +195,17 @@ impl Core {
         }
     }
 
-    /// Gives up every other socket for this one, and says hello on it.
+    /// Gives up the link for this socket, and says hello on it.
     pub(super) fn move_to(&mut self, place: usize, now: Moment) {
         // Those that were dialled earlier and have yet to open are the slower for it.
         let attempt = self.attempts.remove(place);
-        if place > 0 && self.attempts[0].opened_at.is_none() {
-            self.give_up_attempt(0, Failure::Silent, now);
+        for slower in self.attempts[..place]
+            .iter()
+            .filter(|it| it.opened_at.is_none())
+        {
+            self.nodes.failed(&slower.url, Failure::Silent, now);
         }
+        self.nodes.reached(&attempt.url);
         if let Some(link) = &self.link {
             let is_invited = self.invited_to.as_ref() == Some(&attempt.url);
             let message = match (is_invited, link.cut_off_at) {
@@ -216,12 +220,19 @@ impl Core {
             if is_invited {
                 probe::reached("client: an invitation is taken up");
                 self.part(reason, now);
+            } else if self.held_since().is_some() {
+                self.leave_for(reason, now);
             } else {
                 probe::reached("client: silent node left");
                 self.leave(reason, Failure::Silent, now);
             }
         }
-        self.close_attempts();
+        (self.invited_to, self.needs_link) = (None, false);
         self.greet(attempt, now);
     }
+}
+
+/// A node closes a socket that has no hello sooner than this, unless it has lost its power.
+fn expiry(attempt: &Link) -> Moment {
+    attempt.opened_at.unwrap_or(attempt.dialled_at) + ATTEMPT_TIMEOUT
 }

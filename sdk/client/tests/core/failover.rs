@@ -138,6 +138,8 @@ fn a_node_that_would_do_no_better_is_not_moved_to_and_the_next_is_asked() {
     assert_eq!(patience(&mut stage), 200);
     assert_eq!(stage.link, Some(LinkId(1)));
     stage.introduce(spare(&stage), has_lost("a"));
+    assert_eq!(stage.link, Some(LinkId(3)));
+    stage.welcome(10);
     assert_eq!(stage.sockets, [LinkId(3)]);
 }
 
@@ -185,6 +187,8 @@ fn a_node_that_is_cut_off_is_left_for_the_first_that_serves() {
     assert_eq!(stage.link, Some(LinkId(1)));
 
     stage.hear_on(LinkId(2), &[ServerMessage::Standing(Standing::default())]);
+    assert_eq!(stage.link, Some(LinkId(2)));
+    stage.welcome(10);
     assert_eq!(stage.sockets, [LinkId(2)]);
 }
 
@@ -394,11 +398,12 @@ fn a_socket_that_was_slow_to_open_does_not_make_the_client_wait_for_long() {
 fn a_first_connection_is_never_given_up_for_being_slow() {
     let mut stage = Stage::dialling(Config::new(["a", "b", "c", "d", "e", "f"]));
     assert_eq!(
-        [(); 4].map(|()| patience(&mut stage)),
-        [1000, 1000, 2000, 4000]
+        [(); 6].map(|()| patience(&mut stage)),
+        [400, 400, 400, 400, 1600, 3200]
     );
 
     stage.introduce(LinkId(1), Standing::default());
+    stage.welcome(10);
     assert_eq!(stage.sockets, [LinkId(1)]);
 }
 

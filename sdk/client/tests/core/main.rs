@@ -7,6 +7,7 @@ mod conversions;
 mod failover;
 mod mischief;
 mod recorder;
+mod silent_nodes;
 mod stage;
 mod views;
 

@@ -85,7 +85,7 @@ impl Stage {
             match output {
                 Output::Open { link, url } => {
                     self.sockets.push(link);
-                    assert!(self.sockets.len() <= 3);
+                    assert!(self.sockets.len() <= 5);
                     self.dialled.push(url);
                 }
                 Output::Close { link } => {

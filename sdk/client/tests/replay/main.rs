@@ -12,6 +12,8 @@ mod mischief;
 #[path = "../core/recorder.rs"]
 mod recorder;
 mod replayer;
+#[path = "../core/silent_nodes.rs"]
+mod silent_nodes;
 #[path = "../core/stage.rs"]
 mod stage;
 mod trace;

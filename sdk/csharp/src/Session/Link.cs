@@ -9,20 +9,23 @@ namespace Reprise
     internal sealed class Link
     {
         public Node Node;
-        /// <summary>Higher for each link. It is also its attachment to the session.</summary>
-        public int Number;
         public ISocket Socket;
         public Phase Phase;
         public long BytesReceived;
         public readonly Pieces Pieces = new Pieces();
         public readonly Decompressor Decompressor = new Decompressor();
         public double DialledAt;
+        /// <summary>Its node was silent already. Such a socket holds up no try at another node.</summary>
+        public bool IsRepeat;
         public double OpenedAt = double.PositiveInfinity;
         /// <summary>Null unless its node speaks minor version 3.</summary>
         public Speaks Speaks;
         /// <summary>What that node has said before the hello.</summary>
         public Standing Standing = new Standing();
         public double? CutOffAt;
+
+        /// <summary>A node closes a socket that has no hello sooner than this, unless it has lost its power.</summary>
+        public double Expiry => (Phase == Phase.Opening ? DialledAt : OpenedAt) + Limits.AttemptTimeout;
 
         /// <summary>Reads what has come before the hello. Returns why the link is of no use, if it is not.</summary>
         public Failure ReadStanding(out RepriseException refusal)

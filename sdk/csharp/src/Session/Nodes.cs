@@ -1,9 +1,12 @@
 // Which node to try next, and when.
 //
+// Each node is due at a time of its own, and the one that is due first is dialled. So a silent node, which is
+// dialled again ever more seldom, keeps the client from no other.
+//
 // There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
 // each attempt adds to it. But the first few that have not been tried yet are tried at once.
 //
-// A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+// A client that knows which nodes serve its world keeps to those. It asks another, a stranger, only when
 // most of them have been out of reach for a while, since the world may have moved.
 
 using System;
@@ -13,10 +16,30 @@ using System.Text.RegularExpressions;
 
 namespace Reprise
 {
+    /// <summary>What has come of the last try at a node in this search. It is silent from a dial until its answer.</summary>
+    internal enum Reach { Presumed, Silent, Broken }
+
+    /// <summary>The sockets that the client has.</summary>
+    internal sealed class Sockets
+    {
+        /// <summary>The one that has had the hello, or null.</summary>
+        public Link Link;
+        /// <summary>Since when its node has been holding the client, if that node still answers.</summary>
+        public double? HeldSince;
+        public List<Link> Attempts;
+        /// <summary>How long a socket has to itself.</summary>
+        public double HeadStart;
+
+        public bool LeadTo(Node node) => Link?.Node.Url == node.Url || Attempts.Any(it => it.Node.Url == node.Url);
+
+        public bool AreRefusedBy(Node node) =>
+            HeldSince.HasValue && Link.Node.Url == node.Url || Attempts.Any(it => it.Node.Url == node.Url && it.Standing.IsRefusing);
+    }
+
     internal sealed class Node
     {
         public string Url;
-        /// <summary>Of all the nodes, the one whose turn comes first is tried.</summary>
+        /// <summary>Of the nodes that are due together, the one whose turn comes first is tried.</summary>
         public double Turn = double.NegativeInfinity;
         /// <summary>Settles a tie, so that clients spread out.</summary>
         public double Lot;
@@ -25,8 +48,9 @@ namespace Reprise
         public double FailedAt = double.NegativeInfinity;
         /// <summary>Whether it has failed in this search.</summary>
         public bool IsTried;
-        /// <summary>Whether it last did so without a word.</summary>
-        public bool IsUnreached;
+        public Reach Reach;
+        /// <summary>Whether it was a stranger when it was last dialled.</summary>
+        public bool WasStranger;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
         public bool HasWelcomed;
@@ -82,12 +106,14 @@ namespace Reprise
         private double? searchBegan;
         private double backoffUntil;
         private Exempt exempt;
+        /// <summary>Those that have earned a back-off.</summary>
         private int failures;
-        /// <summary>When a stranger was last tried, or a node answered while most of the world's were in reach.</summary>
+        /// <summary>How many nodes in a row have been dialled, and have not answered.</summary>
+        private int unanswered;
+        /// <summary>When strangers were last asked, or a node answered while most of the world's were in reach.</summary>
         private double informedAt;
-        private bool asksStranger;
-        /// <summary>The strangers since then whose sockets have broken.</summary>
-        private int passedOver;
+        /// <summary>The strangers that have been dialled since then.</summary>
+        private int strangersDialled;
 
         public Nodes(IReadOnlyList<string> urls, Func<double> random)
         {
@@ -100,29 +126,40 @@ namespace Reprise
 
         public int Count => known.Count;
 
-        /// <summary>
-        /// The node to try next, or null. It is one that the client has a socket to only if there is no other.
-        /// A node that is refusing on an open socket will say when that ends, so another would only cost it a handshake.
-        /// That is not so of a proxy, whose next socket may go to another node.
-        /// </summary>
-        public Node Next(Func<string, bool> isInUse, Func<string, bool> isRefusing)
+        /// <summary>The node to try next, or null.</summary>
+        public Node Next(Sockets sockets)
         {
-            Func<Node, bool> isAwaited = node => serving.Contains(node.Url) && isRefusing(node.Url);
-            var best = known.Where(node => !IsHidden(node))
-                .OrderBy(node => exempt != Exempt.All && IsStranger(node) != asksStranger)
-                .ThenBy(isAwaited)
-                .ThenBy(node => isInUse(node.Url))
+            // A front door that is silent may be one node by another name, so it takes turns with the nodes' own URLs.
+            var newest = sockets.Attempts.LastOrDefault();
+            var isDoorSilent = newest?.Phase == Phase.Opening && newest.Node == frontDoor;
+            var asksStrangers = exempt == Exempt.All || !AreMostInReach;
+            // A node that is refusing on an open socket will say when that ends, so another would only cost it a
+            // handshake. That is not so of a proxy, whose next socket may go to another node.
+            return known.Where(node => (isDoorSilent || !IsHidden(node)) && (asksStrangers || !IsStranger(node)))
+                .Where(node => !serving.Contains(node.Url) || !sockets.AreRefusedBy(node))
+                .OrderBy(node => Due(node, sockets))
+                .ThenBy(sockets.LeadTo)
                 .ThenBy(node => node.Turn)
                 .ThenBy(node => node.Lot)
-                .First();
-            return isAwaited(best) ? null : best;
+                .FirstOrDefault();
         }
 
         /// <summary>The time before which a node should be left alone.</summary>
-        public double RestsUntil(Node node)
+        public double Due(Node node, Sockets sockets)
         {
+            var due = node.RestsUntil;
             var isExempt = exempt == Exempt.All || exempt == Exempt.FirstFew && failures < Limits.PromptTries;
-            return isExempt && !node.IsTried ? node.RestsUntil : Math.Max(node.RestsUntil, backoffUntil);
+            if (node.IsTried || !isExempt) due = Math.Max(due, backoffUntil);
+            // A stranger can only be asked with a hello, for which the client would give up a place that is held for it.
+            var holdEnds = sockets.HeldSince + Limits.MaxHold ?? double.NegativeInfinity;
+            if (exempt != Exempt.All && IsStranger(node)) due = Math.Max(due, Math.Max(holdEnds, informedAt + Limits.StrangerWait));
+
+            // A client that no node answers suspects itself, or a crowd, and slows down.
+            var isSlow = node.Reach == Reach.Silent || sockets.LeadTo(node) || unanswered >= Limits.MaxUnanswered;
+            var ahead = sockets.Attempts.LastOrDefault(it => isSlow || !it.IsRepeat);
+            if (ahead == null) return due;
+            var grown = isSlow ? Math.Min(SearchedFor(ahead.DialledAt), Limits.MaxBackoff) : 0;
+            return Math.Max(due, ahead.DialledAt + Math.Max(grown, sockets.HeadStart));
         }
 
         public void Welcomed(Node node, IReadOnlyList<string> urls)
@@ -156,13 +193,13 @@ namespace Reprise
         {
             if (searchBegan.HasValue) return;
             searchBegan = informedAt = now;
-            failures = passedOver = 0;
-            asksStranger = false;
+            failures = unanswered = strangersDialled = 0;
             backoffUntil = double.NegativeInfinity;
             exempt = Exempt.FirstFew;
             foreach (var node in known)
             {
-                node.IsTried = node.IsUnreached = false;
+                node.IsTried = false;
+                node.Reach = Reach.Presumed;
                 node.Lot = random();
                 if (now >= node.Turn + Limits.FailureRemembered) node.Turn = double.NegativeInfinity;
             }
@@ -175,18 +212,31 @@ namespace Reprise
 
         private bool IsPresent(double at) => hasBeenWelcomed && SearchedFor(at) < Limits.Presence;
 
-        /// <summary>How long a socket that is still opening holds up a try at a node, which may serve at any moment if it answers.</summary>
-        public double HeadStart(double dialledAt, Node next)
+        /// <summary>Returns whether that is a repeat, since the node is silent.</summary>
+        public bool Dialled(Node node, double now)
         {
-            var isUrgent = IsPresent(dialledAt) && next.IsTried && !next.IsUnreached;
-            return Math.Min(SearchedFor(dialledAt), isUrgent ? Limits.MaxBackoffWhilePresent : Limits.MaxBackoff);
+            var isRepeat = node.Reach == Reach.Silent;
+            node.Reach = Reach.Silent;
+            node.WasStranger = IsStranger(node);
+            if (!isRepeat) unanswered++;
+            if (!node.WasStranger) return isRepeat;
+            // A stranger that is not there says nothing of the world, so a few may be tried in a row.
+            var isLast = ++strangersDialled >= Math.Min(known.Count(IsStranger), Limits.PromptTries);
+            if (isLast || isRepeat || unanswered >= Limits.MaxUnanswered) Informed(now);
+            return isRepeat;
         }
 
-        /// <summary>A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is settled now.</summary>
-        public void Dialled(double now)
+        /// <summary>A socket to the node has opened.</summary>
+        public void Reached(Node node)
         {
-            var nextTry = now + Math.Min(SearchedFor(now), Limits.MaxBackoff);
-            asksStranger |= serving.Count == 1 && nextTry >= informedAt + Limits.StrangerWait;
+            node.Reach = Reach.Presumed;
+            unanswered = 0;
+        }
+
+        private void Informed(double now)
+        {
+            informedAt = now;
+            strangersDialled = 0;
         }
 
         public void Failed(Node node, Failure failure, RepriseException refusal, double now)
@@ -205,32 +255,21 @@ namespace Reprise
             node.Failures++;
             node.FailedAt = now;
             node.IsTried = true;
-            node.IsUnreached = failure != Failure.Refused;
+            node.Reach = failure == Failure.Refused ? Reach.Presumed : failure == Failure.Silent ? Reach.Silent : Reach.Broken;
             node.RestsUntil = now + asked;
             node.Turn = node.RestsUntil + (failure == Failure.Refused ? 0 : Limits.Shunned);
+            if (failure == Failure.Silent) return;
 
-            var isStranger = IsStranger(node);
-            var isInformed = isStranger || failure == Failure.Refused && AreMostInReach;
+            var isStranger = known.Contains(node) && IsStranger(node);
+            if (failure == Failure.Refused && (isStranger || AreMostInReach)) Informed(now);
             // Only a node that serves the world can know that a session has ended.
             if (isStranger && code == ErrorCode.SessionExpired) serving = serving.Concat(new[] { node.Url }).ToList();
-            failures++;
-            // A stranger that is not there has said nothing of the world, and has cost no wait.
-            var isAbsent = isStranger && asksStranger && failure == Failure.Broken;
-            if (isAbsent && passedOver + 1 < Math.Min(known.Count(IsStranger), Limits.PromptTries))
-            {
-                passedOver++;
-                return;
-            }
-            if (isInformed)
-            {
-                informedAt = now;
-                asksStranger = false;
-                passedOver = 0;
-            }
-            asksStranger |= now >= informedAt + Limits.StrangerWait;
-            if (failure == Failure.Silent) return;
+            unanswered = 0;
             if (code == ErrorCode.Overloaded && !isPresent) exempt = Exempt.None;
             else exempt = isDenial ? Exempt.All : Exempt.FirstFew;
+            // Strangers are asked seldom, and that one does not serve says nothing of the world's own nodes.
+            if (node.WasStranger && isStranger && exempt == Exempt.FirstFew) return;
+            failures++;
             backoffUntil = now + (exempt == Exempt.None ? asked : 0) + backoff;
         }
 
@@ -243,13 +282,13 @@ namespace Reprise
             get
             {
                 var count = known.Count(node => serving.Contains(node.Url));
-                return count > 1 && 2 * known.Count(node => node.IsUnreached && serving.Contains(node.Url)) < count;
+                return count > 1 && 2 * known.Count(node => node.Reach != Reach.Presumed && serving.Contains(node.Url)) < count;
             }
         }
 
         private bool IsStranger(Node node) => serving.Count > 0 && !serving.Contains(node.Url) && !node.IsProxy;
 
-        /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out.</summary>
+        /// <summary>Behind a load balancer the nodes' own URLs are usually out of reach, or not meant for players.</summary>
         private bool IsHidden(Node node) =>
             frontDoor?.Failures < Limits.FrontDoorTries && !serving.Contains(frontDoor.Url)
             && !node.HasWelcomed && !given.Contains(node.Url);

@@ -3,6 +3,8 @@
 // A hello takes the session from whichever link has it, and opening a socket takes nothing. So a client
 // whose link is in doubt keeps it, and opens another to a node that says how things stand. It moves only
 // if that is better, and a link that recovers meanwhile has cost no view and no call.
+//
+// The other sockets are kept until the client is welcomed, so that a quick refusal cuts no slow node short.
 
 using System;
 using System.Collections.Generic;
@@ -49,8 +51,7 @@ namespace Reprise
 
             foreach (var attempt in Attempts.ToArray())
             {
-                var isLate = attempt.Phase == Phase.Opening && now >= attempt.DialledAt + Limits.OpeningTimeout;
-                if (isLate || IsInvited(attempt) && attempt.Standing.IsRefusing) GiveUp(attempt, Failure.Silent, null, now);
+                if (now >= attempt.Expiry || IsInvited(attempt) && attempt.Standing.IsRefusing) GiveUp(attempt, Failure.Silent, null, now);
             }
             if (needsLink) nodes.BeginSearch(now);
             else if (wasNeeded) CallOff(link, now);
@@ -60,23 +61,28 @@ namespace Reprise
         private Link ChooseOrDial(Link link, double now)
         {
             var ready = Attempts.Where(it => ReadyAt(link, it) <= now).OrderBy(it => it.Standing.IsRefusing).FirstOrDefault();
-            var node = ready == null ? NextDial(link, now) : null;
-            if (node == null) return ready;
-            // It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is.
-            if (Attempts.Count == Limits.MaxAttempts) GiveUp(Attempts.Last(), Failure.Silent, null, now);
-            nodes.Dialled(now);
-            Attempts.Add(open(node));
+            if (ready != null) return ready;
+            for (var node = NextDial(link, now); node != null; node = NextDial(link, now))
+            {
+                // It is the second oldest attempt that makes way, so that the oldest has time to finish however far away its node is.
+                if (Attempts.Count == Limits.MaxAttempts) GiveUp(Attempts.Where(it => !it.Standing.IsRefusing).ElementAt(1), Failure.Silent, null, now);
+                var attempt = open(node);
+                attempt.IsRepeat = nodes.Dialled(node, now);
+                Attempts.Add(attempt);
+            }
             return null;
         }
 
         /// <summary>From when a socket is better than the link that the client has.</summary>
         private double ReadyAt(Link link, Link attempt)
         {
+            if (!needsLink && invitedTo == null) return double.PositiveInfinity;
             if (link == null) return attempt.OpenedAt;
             if (attempt.Standing.IsRefusing) return double.PositiveInfinity;
             // Nobody can be asked about a node that has not said which it is.
             if (link.Speaks == null) return attempt.OpenedAt;
-            if (attempt.Speaks == null) return attempt.OpenedAt + watch.AnswerWait;
+            // It may be an older node, or only busy. So a node that answers is not left for it.
+            if (attempt.Speaks == null) return watch.IsInDoubt ? attempt.OpenedAt + watch.AnswerWait : double.PositiveInfinity;
             if (HasReasonToMove(link, attempt)) return attempt.OpenedAt;
             return watch.IsInDoubt ? attempt.OpenedAt + watch.RecoveryWait(attempt.OpenedAt - attempt.DialledAt) : double.PositiveInfinity;
         }
@@ -89,24 +95,20 @@ namespace Reprise
         /// <summary>Where to open a socket, if it is time to.</summary>
         private Node NextDial(Link link, double now)
         {
-            var newest = Attempts.LastOrDefault();
-            if (newest == null && invitedTo != null) return invitedTo;
-            if (!needsLink) return null;
-            var node = NextNode(link);
-            if (node == null) return null;
-            if (newest != null)
-            {
-                var isFull = Attempts.Count == Limits.MaxAttempts && newest.Phase != Phase.Opening;
-                if (isFull || Attempts.Any(it => it.Phase != Phase.Opening && !it.Standing.IsRefusing)) return null;
-                if (now < newest.DialledAt + Math.Max(watch.OpeningWait, nodes.HeadStart(newest.DialledAt, node))) return null;
-            }
-            return nodes.RestsUntil(node) <= now ? node : null;
+            if (Attempts.Count == 0 && invitedTo != null) return invitedTo;
+            var hasEnough = Attempts.Count(it => it.Standing.IsRefusing) >= Limits.MaxRefusing
+                || Attempts.Any(it => it.Speaks != null && !it.Standing.IsRefusing);
+            if (!needsLink || hasEnough) return null;
+            var sockets = SocketsBeside(link);
+            var node = nodes.Next(sockets);
+            return node != null && nodes.Due(node, sockets) <= now ? node : null;
         }
 
-        public Node NextNode(Link link) => nodes.Next(
-            url => link?.Node.Url == url || Attempts.Any(it => it.Node.Url == url),
-            url => link?.Node.Url == url && link.CutOffAt.HasValue && !watch.IsInDoubt
-                || Attempts.Any(it => it.Node.Url == url && it.Standing.IsRefusing));
+        public Sockets SocketsBeside(Link link) =>
+            new Sockets { Link = link, HeldSince = HeldSince(link), Attempts = Attempts, HeadStart = watch.OpeningWait };
+
+        /// <summary>Since when the link's node has been cut off, if it still answers and so will say when that ends.</summary>
+        public double? HeldSince(Link link) => watch.IsInDoubt ? null : link?.CutOffAt;
 
         public void GiveUp(Link attempt, Failure failure, RepriseException refusal, double now)
         {
@@ -116,18 +118,27 @@ namespace Reprise
             nodes.Failed(attempt.Node, failure, refusal, now);
         }
 
-        /// <summary>Hands an attempt over. One that was dialled earlier and has yet to open is the slower for it.</summary>
+        /// <summary>Hands an attempt over. Those that were dialled earlier and have yet to open are the slower for it.</summary>
         public void Take(Link attempt, double now)
         {
-            var oldest = Attempts[0];
+            foreach (var earlier in Attempts.TakeWhile(it => it != attempt))
+                if (earlier.Phase == Phase.Opening) nodes.Failed(earlier.Node, Failure.Silent, null, now);
+            nodes.Reached(attempt.Node);
             Attempts.Remove(attempt);
-            if (oldest.Phase == Phase.Opening) GiveUp(oldest, Failure.Silent, null, now);
+            invitedTo = null;
+            needsLink = false;
+        }
+
+        /// <summary>Ends the search, until it is tended again.</summary>
+        public void Stop()
+        {
+            needsLink = false;
+            CloseAll();
         }
 
         public void CloseAll()
         {
             invitedTo = null;
-            needsLink = false;
             foreach (var attempt in Attempts) attempt.Socket.Close();
             Attempts.Clear();
         }

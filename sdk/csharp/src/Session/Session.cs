@@ -26,8 +26,8 @@ namespace Reprise
         private readonly Search search;
         /// <summary>The one on which the client last said hello, unless it has left that.</summary>
         private Link link;
-        /// <summary>How many there have been.</summary>
-        private int links;
+        /// <summary>How many links have had a hello. Each one's number among those is its attachment to the session.</summary>
+        private int hellos;
         private double pumpedAt;
         /// <summary>When to stop looking for the first welcome.</summary>
         private double giveUpAt = Limits.ConnectTimeout;
@@ -106,7 +106,7 @@ namespace Reprise
             if (link?.Phase == Phase.Welcomed) link.Socket.Send(Encode.Goodbye);
             ended = reason ?? new RepriseException(ErrorCode.SessionExpired, "the client was closed");
             DropLink();
-            search.CloseAll();
+            search.Stop();
             GiveUpAll();
             Closed(reason);
         }
@@ -150,6 +150,7 @@ namespace Reprise
             {
                 attempt.Phase = Phase.Open;
                 attempt.OpenedAt = Now;
+                nodes.Reached(attempt.Node);
             }
             if (state == SocketState.Open && link == null)
             {
@@ -171,20 +172,21 @@ namespace Reprise
         {
             lastFailure = reason.Message;
             if (reason.Code != ErrorCode.Overloaded || link != null) return;
-            var next = search.NextNode(null);
-            var retryIn = next == null ? 0 : Math.Max(nodes.RestsUntil(next) - Now, 0);
+            var sockets = search.SocketsBeside(null);
+            var next = nodes.Next(sockets);
+            var retryIn = next == null ? 0 : Math.Max(nodes.Due(next, sockets) - Now, 0);
             if (Waiting(reason, retryIn)) giveUpAt = Now + retryIn + Limits.ConnectTimeout;
         }
 
-        /// <summary>Gives up every other socket for this one, and says hello on it.</summary>
+        /// <summary>Gives up the link for this socket, and says hello on it.</summary>
         private void MoveTo(Link attempt)
         {
             var isInvited = search.IsInvited(attempt);
-            search.Take(attempt, Now);
             if (link != null && !search.HasReasonToMove(link, attempt)) watch.BeMorePatient(Now);
-            search.CloseAll();
+            search.Take(attempt, Now);
+            var failure = search.HeldSince(link).HasValue ? Failure.Refused : Failure.Silent;
             if (link != null && isInvited) Leave(Unavailable($"moving to {attempt.Node.Url}, which has more room"), Failure.None);
-            else if (link?.CutOffAt != null) Leave(Unavailable($"{link.Node.Url} is cut off from the world"), Failure.Silent);
+            else if (link?.CutOffAt != null) Leave(Unavailable($"{link.Node.Url} is cut off from the world"), failure);
             else if (link != null) Leave(Unavailable($"{link.Node.Url} went silent"), Failure.Silent);
 
             link = attempt;
@@ -192,7 +194,7 @@ namespace Reprise
             link.BytesReceived = link.Socket.BytesReceived;
             Clock.LinkBegan();
             watch.Restart(link.OpenedAt - link.DialledAt, Now);
-            link.Socket.Send(Encode.Hello(Token, nonce, number, link.Number));
+            link.Socket.Send(Encode.Hello(Token, nonce, number, ++hellos));
             UseMinor3();
         }
 
@@ -276,6 +278,7 @@ namespace Reprise
             renewal.Welcomed();
             Token = welcome.Token ?? Token;
             if (options.Discover) nodes.Learn(welcome.Nodes);
+            search.CloseAll();
             Connected(link.Node.Url);
         }
 
@@ -358,7 +361,7 @@ namespace Reprise
             Token = renewal.Poll(Now) ?? Token;
             if (renewal.IsAwaited)
             {
-                search.CloseAll();
+                search.Stop();
             }
             else if (Identity == null && link == null && Now >= giveUpAt)
             {
@@ -392,7 +395,6 @@ namespace Reprise
         private Link Open(Node node) => new Link
         {
             Node = node,
-            Number = ++links,
             DialledAt = Now,
             Socket = options.OpenSocket(node.SocketUrl(options.World)),
         };

@@ -42,10 +42,10 @@ export function socketUrl(node: string, world: string): string {
 
 export class Link {
   readonly node: Node;
-  /** Higher for each link. It is also its attachment to the session. */
-  readonly number: number;
   phase: "opening" | "open" | "greeted" | "welcomed" = "opening";
   readonly dialledAt = performance.now();
+  /** Its node was silent already. Such a socket holds up no try at another node. */
+  isRepeat = false;
   openedAt = Infinity;
   /** Which node it is, if that speaks minor version 3. */
   nodeId: bigint | undefined;
@@ -60,8 +60,8 @@ export class Link {
   #owner: LinkOwner | undefined;
   #pieces: Uint8Array[] = [];
 
-  constructor(node: Node, number: number, connect: () => Socket, owner: LinkOwner) {
-    [this.node, this.number] = [node, number];
+  constructor(node: Node, connect: () => Socket, owner: LinkOwner) {
+    this.node = node;
     this.#owner = owner;
     const probe = probeBeforeOpening(node);
     if (!probe) this.#open(connect);

@@ -1,9 +1,12 @@
 // Which node to try next, and when.
 //
+// Each node is due at a time of its own, and the one that is due first is dialled. So a silent node, which is
+// dialled again ever more seldom, keeps the client from no other.
+//
 // There is one back-off for all the nodes, since what makes one refuse usually troubles the rest, and
 // each attempt adds to it. But the first few that have not been tried yet are tried at once.
 //
-// A client that knows which nodes serve its world keeps to those. It asks one other, a stranger, only when
+// A client that knows which nodes serve its world keeps to those. It asks another, a stranger, only when
 // most of them have been out of reach for a while, since the world may have moved.
 
 import type { RepriseError } from "../errors.js";
@@ -16,11 +19,14 @@ import {
   MAX_BACKOFF_MS,
   MAX_BACKOFF_WHILE_PRESENT_MS,
   MAX_DECLINE_MS,
+  MAX_HOLD_MS,
+  MAX_UNANSWERED,
   PRESENCE_MS,
   PROMPT_TRIES,
   SHUNNED_MS,
   STRANGER_WAIT_MS,
 } from "../limits.js";
+import type { Link } from "./link.js";
 
 /** A node that was silent has cost a wait already. A broken socket closed without a word, or did not open. */
 export type Failure = "silent" | "broken" | RepriseError;
@@ -34,17 +40,39 @@ interface Search {
    * all once a node has denied the world or the token, since all must be asked before it is believed.
    */
   exempt: "none" | "firstFew" | "all";
+  /** Those that have earned a back-off. */
   failures: number;
-  /** When a stranger was last tried, or a node answered while most of the world's were in reach. */
+  /** How many nodes in a row have been dialled, and have not answered. */
+  unanswered: number;
+  /** When strangers were last asked, or a node answered while most of the world's were in reach. */
   informedAt: number;
-  asksStranger: boolean;
-  /** The strangers since then whose sockets have broken. */
-  passedOver: number;
+  /** The strangers that have been dialled since then. */
+  strangersDialled: number;
+}
+
+/** The sockets that the client has. */
+export interface Sockets {
+  /** The one that has had the hello. */
+  link: Link | undefined;
+  /** Since when its node has been holding the client, if that node still answers. */
+  heldSince: number | undefined;
+  attempts: Link[];
+  /** How long a socket has to itself. */
+  headStart: number;
+}
+
+function leadTo({ link, attempts }: Sockets, { url }: Node): boolean {
+  return link?.node.url === url || attempts.some((it) => it.node.url === url);
+}
+
+function areRefusedBy({ link, heldSince, attempts }: Sockets, { url }: Node): boolean {
+  if (heldSince !== undefined && link?.node.url === url) return true;
+  return attempts.some((it) => it.node.url === url && it.isRefusing);
 }
 
 export class Node {
   readonly url: string;
-  /** Of all the nodes, the one whose turn comes first is tried. */
+  /** Of the nodes that are due together, the one whose turn comes first is tried. */
   turn = -Infinity;
   /** Settles a tie, so that clients spread out. */
   lot: number;
@@ -53,8 +81,10 @@ export class Node {
   failedAt = -Infinity;
   /** Whether it has failed in this search. */
   isTried = false;
-  /** Whether it last did so without a word. */
-  isUnreached = false;
+  /** What has come of the last try at it in this search. It is silent from a dial until its answer. */
+  reach: "presumed" | "silent" | "broken" = "presumed";
+  /** Whether it was a stranger when it was last dialled. */
+  wasStranger = false;
   /** Since it last welcomed the client. */
   failures = 0;
   hasWelcomed = false;
@@ -125,7 +155,7 @@ export class Nodes {
   beginSearch(now: number): void {
     if (this.#search) return;
     for (const node of this.#known) {
-      [node.isTried, node.isUnreached, node.lot] = [false, false, this.#random()];
+      [node.isTried, node.reach, node.lot] = [false, "presumed", this.#random()];
       if (now >= node.turn + FAILURE_REMEMBERED_MS) node.turn = -Infinity;
     }
     this.#search = {
@@ -133,9 +163,9 @@ export class Nodes {
       backoffUntil: -Infinity,
       exempt: "firstFew",
       failures: 0,
+      unanswered: 0,
       informedAt: now,
-      asksStranger: false,
-      passedOver: 0,
+      strangersDialled: 0,
     };
   }
 
@@ -152,44 +182,70 @@ export class Nodes {
     return this.#hasBeenWelcomed && this.searchedFor(at) < PRESENCE_MS;
   }
 
-  /** How long a socket that is still opening holds up a try at `next`, which may serve at any moment if it answers. */
-  headStart(dialledAt: number, next: Node): number {
-    const isUrgent = this.#isPresent(dialledAt) && next.isTried && !next.isUnreached;
-    return Math.min(
-      this.searchedFor(dialledAt),
-      isUrgent ? MAX_BACKOFF_WHILE_PRESENT_MS : MAX_BACKOFF_MS,
-    );
-  }
+  /** The node to try next, and the time before which it should be left alone. */
+  next(sockets: Sockets): [Node, number] | undefined {
+    const search = this.#search;
+    if (!search) return undefined;
+    // A front door that is silent may be one node by another name, so it takes turns with the nodes' own URLs.
+    const newest = sockets.attempts[sockets.attempts.length - 1];
+    const isDoorSilent = newest?.phase === "opening" && newest.node === this.#frontDoor;
+    const asksStrangers = search.exempt === "all" || !this.#areMostInReach;
+    // A node that is refusing on an open socket will say when that ends, so another would only cost it a
+    // handshake. That is not so of a proxy, whose next socket may go to another node.
+    const worthTrying = this.#known
+      .filter((it) => isDoorSilent || !this.#isHidden(it))
+      .filter((it) => asksStrangers || !this.#isStranger(it))
+      .filter((it) => !this.#serving.includes(it.url) || !areRefusedBy(sockets, it));
+    if (worthTrying.length === 0) return undefined;
 
-  /**
-   * The node to try next, and the time before which it should be left alone. It is one that the client
-   * has a socket to only if there is no other.
-   *
-   * A node that is `refusing` on an open socket will say when that ends, so another would only cost it a
-   * handshake. That is not so of a proxy, whose next socket may go to another node.
-   */
-  next(inUse: string[], refusing: string[]): [Node, number] | undefined {
-    if (!this.#search) return undefined;
-    const { backoffUntil, exempt, failures, asksStranger } = this.#search;
-    const open = this.#known.filter((node) => !this.#isHidden(node));
-    const wanted = prefer(open, (it) => exempt === "all" || this.#isStranger(it) === asksStranger);
-    const free = wanted.filter(
-      ({ url }) => !this.#serving.includes(url) || !refusing.includes(url),
-    );
-    if (free.length === 0) return undefined;
-    const node = prefer(free, (it) => !inUse.includes(it.url)).reduce((best, it) =>
+    const due = Math.min(...worthTrying.map((it) => this.#due(it, search, sockets)));
+    const first = worthTrying.filter((it) => this.#due(it, search, sockets) === due);
+    const node = prefer(first, (it) => !leadTo(sockets, it)).reduce((best, it) =>
       (it.turn === best.turn ? it.lot < best.lot : it.turn < best.turn) ? it : best,
     );
-    const isExempt = exempt === "all" || (exempt === "firstFew" && failures < PROMPT_TRIES);
-    const mustWait = node.isTried || !isExempt;
-    return [node, Math.max(node.restsUntil, mustWait ? backoffUntil : -Infinity)];
+    return [node, due];
   }
 
-  /** A world's only known node may be silent, which is no failure for a long time. So a stranger's turn is settled now. */
-  dialled(now: number): void {
-    if (!this.#search || this.#serving.length !== 1) return;
-    const nextTry = now + Math.min(this.searchedFor(now), MAX_BACKOFF_MS);
-    this.#search.asksStranger ||= nextTry >= this.#search.informedAt + STRANGER_WAIT_MS;
+  #due(node: Node, search: Search, sockets: Sockets): number {
+    const { exempt, failures, backoffUntil, informedAt, unanswered } = search;
+    const isExempt = exempt === "all" || (exempt === "firstFew" && failures < PROMPT_TRIES);
+    // A stranger can only be asked with a hello, for which the client would give up a place that is held for it.
+    const holdEnds = (sockets.heldSince ?? -Infinity) + MAX_HOLD_MS;
+    const strangersTurn = Math.max(holdEnds, informedAt + STRANGER_WAIT_MS);
+
+    // A client that no node answers suspects itself, or a crowd, and slows down.
+    const isSlow = node.reach === "silent" || leadTo(sockets, node) || unanswered >= MAX_UNANSWERED;
+    const ahead = sockets.attempts.filter((it) => isSlow || !it.isRepeat);
+    const dialledAt = ahead[ahead.length - 1]?.dialledAt ?? -Infinity;
+    const grown = isSlow ? Math.min(this.searchedFor(dialledAt), MAX_BACKOFF_MS) : 0;
+
+    return Math.max(
+      node.restsUntil,
+      dialledAt + Math.max(grown, sockets.headStart),
+      node.isTried || !isExempt ? backoffUntil : -Infinity,
+      exempt !== "all" && this.#isStranger(node) ? strangersTurn : -Infinity,
+    );
+  }
+
+  /** Returns whether that is a repeat, since the node is silent. */
+  dialled(node: Node, now: number): boolean {
+    const [search, strangers, isRepeat] = [this.#search, this.#strangers, node.reach === "silent"];
+    [node.reach, node.wasStranger] = ["silent", strangers.includes(node)];
+    if (search && !isRepeat) search.unanswered++;
+    if (search && node.wasStranger) {
+      // A stranger that is not there says nothing of the world, so a few may be tried in a row.
+      const isLast = ++search.strangersDialled >= Math.min(strangers.length, PROMPT_TRIES);
+      if (isLast || isRepeat || search.unanswered >= MAX_UNANSWERED) {
+        [search.informedAt, search.strangersDialled] = [now, 0];
+      }
+    }
+    return isRepeat;
+  }
+
+  /** A socket to the node has opened. */
+  reached(node: Node): void {
+    node.reach = "presumed";
+    if (this.#search) this.#search.unanswered = 0;
   }
 
   get count(): number {
@@ -230,31 +286,24 @@ export class Nodes {
       for (const other of this.#known) other.isTried = false;
     }
     node.failures++;
-    node.isUnreached = !refusal;
+    node.reach = typeof failure === "string" ? failure : "presumed";
     [node.failedAt, node.isTried, node.restsUntil] = [now, true, now + asked];
     node.turn = node.restsUntil + (refusal ? 0 : SHUNNED_MS);
 
-    const isStranger = this.#isStranger(node);
-    const isInformed = isStranger || (refusal && this.#areMostInReach);
+    const isStranger = this.#strangers.includes(node);
+    const isInformed = refusal && (isStranger || this.#areMostInReach);
     // Only a node that serves the world can know that a session has ended.
     if (isStranger && refusal?.code === "session_expired") {
       this.#serving = [...this.#serving, node.url];
     }
     const search = this.#search;
-    if (!search) return;
+    if (!search || failure === "silent") return;
+    [search.unanswered, search.exempt] = [0, exempt];
+    if (isInformed) [search.informedAt, search.strangersDialled] = [now, 0];
+    // Strangers are asked seldom, and that one does not serve says nothing of the world's own nodes.
+    if (node.wasStranger && isStranger && exempt === "firstFew") return;
     search.failures++;
-    // A stranger that is not there has said nothing of the world, and has cost no wait.
-    const isAbsent = isStranger && search.asksStranger && failure === "broken";
-    const strangers = this.#known.filter((it) => this.#isStranger(it)).length;
-    if (isAbsent && search.passedOver + 1 < Math.min(strangers, PROMPT_TRIES)) {
-      search.passedOver++;
-      return;
-    }
-    if (isInformed) [search.informedAt, search.asksStranger, search.passedOver] = [now, false, 0];
-    search.asksStranger ||= now >= search.informedAt + STRANGER_WAIT_MS;
-    if (failure === "silent") return;
     search.backoffUntil = now + (exempt === "none" ? asked : 0) + backoff;
-    search.exempt = exempt;
   }
 
   /** Whether every node has failed since then, or shortly before. */
@@ -265,16 +314,19 @@ export class Nodes {
   /** A minority of the world's nodes, or its only one, may not have heard that it has moved, and so refuse for ever. */
   get #areMostInReach(): boolean {
     const serving = this.#known.filter((node) => this.#serving.includes(node.url));
-    return (
-      serving.length > 1 && 2 * serving.filter((node) => node.isUnreached).length < serving.length
-    );
+    const unreached = serving.filter((node) => node.reach !== "presumed");
+    return serving.length > 1 && 2 * unreached.length < serving.length;
+  }
+
+  get #strangers(): Node[] {
+    return this.#known.filter((node) => this.#isStranger(node));
   }
 
   #isStranger(node: Node): boolean {
     return this.#serving.length > 0 && !this.#serving.includes(node.url) && !node.isProxy;
   }
 
-  /** Behind a load balancer the nodes' own URLs are usually out of reach, and each would cost a time-out. */
+  /** Behind a load balancer the nodes' own URLs are usually out of reach, or not meant for players. */
   #isHidden(node: Node): boolean {
     const door = this.#frontDoor;
     if (!door || door.failures >= FRONT_DOOR_TRIES || this.#serving.includes(door.url))

@@ -3,11 +3,18 @@
 // A hello takes the session from whichever link has it, and opening a socket takes nothing. So a client
 // whose link is in doubt keeps it, and opens another to a node that says how things stand. It moves only
 // if that is better, and a link that recovers meanwhile has cost no view and no call.
+//
+// The other sockets are kept until the client is welcomed, so that a quick refusal cuts no slow node short.
 
-import { MAX_ATTEMPTS, OPENING_TIMEOUT_MS } from "../limits.js";
+import { ATTEMPT_TIMEOUT_MS, MAX_ATTEMPTS, MAX_REFUSING } from "../limits.js";
 import type { Link } from "./link.js";
 import type { Failure, Node, Nodes } from "./nodes.js";
 import type { Watch } from "./watch.js";
+
+/** A node closes a socket that has no hello sooner than this, unless it has lost its power. */
+function expiry({ phase, dialledAt, openedAt }: Link): number {
+  return (phase === "opening" ? dialledAt : openedAt) + ATTEMPT_TIMEOUT_MS;
+}
 
 /** Its methods take the link that has the session, if one has. */
 export class Search {
@@ -36,8 +43,7 @@ export class Search {
   /** Returns the attempt to move to, if it is time to. */
   tend(link: Link | undefined, now: number): Link | undefined {
     for (const attempt of [...this.#attempts]) {
-      const isLate = attempt.phase === "opening" && now >= attempt.dialledAt + OPENING_TIMEOUT_MS;
-      if (isLate || (this.isInvited(attempt) && attempt.isRefusing)) {
+      if (now >= expiry(attempt) || (this.isInvited(attempt) && attempt.isRefusing)) {
         this.giveUp(attempt, "silent", now);
       }
     }
@@ -49,15 +55,14 @@ export class Search {
 
     const ready = this.#attempts.filter((it) => this.#readyAt(link, it) <= now);
     if (ready.length > 0) return ready.find((it) => !it.isRefusing) ?? ready[0];
-    const [node, at] = this.#nextDial(link) ?? [];
-    if (node && at !== undefined && at <= now) this.#dial(node, now);
+    for (let next = this.#nextDial(link); next && next[1] <= now; next = this.#nextDial(link)) {
+      this.#dial(next[0], now);
+    }
     return undefined;
   }
 
   deadline(link: Link | undefined): number {
-    const each = this.#attempts.map((it) =>
-      it.phase === "opening" ? it.dialledAt + OPENING_TIMEOUT_MS : this.#readyAt(link, it),
-    );
+    const each = this.#attempts.map((it) => Math.min(expiry(it), this.#readyAt(link, it)));
     const cutOff = this.#needsLink ? Infinity : this.#cutOffUntil(link);
     return Math.min(...each, cutOff, this.#nextDial(link)?.[1] ?? Infinity);
   }
@@ -71,11 +76,15 @@ export class Search {
   /** From when a socket is better than the link that the client has. */
   #readyAt(link: Link | undefined, attempt: Link): number {
     const { openedAt, dialledAt } = attempt;
+    if (!this.#needsLink && !this.#invitedTo) return Infinity;
     if (!link) return openedAt;
     if (attempt.isRefusing) return Infinity;
     // Nobody can be asked about a node that has not said which it is.
     if (link.nodeId === undefined) return openedAt;
-    if (attempt.nodeId === undefined) return openedAt + this.#watch.answerWait;
+    // It may be an older node, or only busy. So a node that answers is not left for it.
+    if (attempt.nodeId === undefined) {
+      return this.#watch.isInDoubt ? openedAt + this.#watch.answerWait : Infinity;
+    }
     if (this.hasReasonToMove(link, attempt)) return openedAt;
     return this.#watch.isInDoubt
       ? openedAt + this.#watch.recoveryWait(openedAt - dialledAt)
@@ -90,34 +99,30 @@ export class Search {
 
   /** Where to open a socket next, and the time before which not to. */
   #nextDial(link: Link | undefined): [Node, number] | undefined {
-    const newest = this.#attempts[this.#attempts.length - 1];
-    if (!newest && this.#invitedTo) return [this.#invitedTo, -Infinity];
-    const next = this.#needsLink ? this.nextNode(link) : undefined;
-    if (!newest || !next) return next;
-
-    const isFull = this.#attempts.length === MAX_ATTEMPTS && newest.phase !== "opening";
-    if (isFull || this.#attempts.some((it) => it.phase !== "opening" && !it.isRefusing)) return;
-    const wait = Math.max(
-      this.#watch.openingWait,
-      this.#nodes.headStart(newest.dialledAt, next[0]),
-    );
-    return [next[0], Math.max(next[1], newest.dialledAt + wait)];
+    if (this.#attempts.length === 0 && this.#invitedTo) return [this.#invitedTo, -Infinity];
+    const hasEnough =
+      this.#attempts.filter((it) => it.isRefusing).length >= MAX_REFUSING ||
+      this.#attempts.some((it) => it.nodeId !== undefined && !it.isRefusing);
+    return this.#needsLink && !hasEnough ? this.nextNode(link) : undefined;
   }
 
   nextNode(link?: Link): [Node, number] | undefined {
-    const links = link ? [link, ...this.#attempts] : this.#attempts;
-    const refuses = (it: Link) =>
-      it === link ? it.cutOffAt !== Infinity && !this.#watch.isInDoubt : it.isRefusing;
-    const urls = (some: Link[]) => some.map((it) => it.node.url);
-    return this.#nodes.next(urls(links), urls(links.filter(refuses)));
+    const [heldSince, headStart] = [this.heldSince(link), this.#watch.openingWait];
+    return this.#nodes.next({ link, heldSince, attempts: this.#attempts, headStart });
   }
 
-  /** It is the newest attempt that makes way, so that the oldest has time to finish however far away its node is. */
+  /** Since when the link's node has been cut off, if it still answers and so will say when that ends. */
+  heldSince(link: Link | undefined): number | undefined {
+    return link?.cutOffAt === Infinity || this.#watch.isInDoubt ? undefined : link?.cutOffAt;
+  }
+
+  /** It is the second oldest attempt that makes way, so that the oldest has time to finish however far away its node is. */
   #dial(node: Node, now: number): void {
-    const newest = this.#attempts[MAX_ATTEMPTS - 1];
-    if (newest) this.giveUp(newest, "silent", now);
-    this.#nodes.dialled(now);
-    this.#attempts.push(this.#open(node, now));
+    const [, second] = this.#attempts.filter((it) => !it.isRefusing);
+    if (second && this.#attempts.length === MAX_ATTEMPTS) this.giveUp(second, "silent", now);
+    const attempt = this.#open(node, now);
+    attempt.isRepeat = this.#nodes.dialled(node, now);
+    this.#attempts.push(attempt);
   }
 
   giveUp(attempt: Link, failure: Failure, now: number): void {
@@ -127,15 +132,24 @@ export class Search {
     this.#nodes.failed(attempt.node, failure, now);
   }
 
-  /** Hands an attempt over. One that was dialled earlier and has yet to open is the slower for it. */
+  /** Hands an attempt over. Those that were dialled earlier and have yet to open are the slower for it. */
   take(attempt: Link, now: number): void {
-    const [oldest] = this.#attempts;
+    for (const earlier of this.#attempts.slice(0, this.#attempts.indexOf(attempt))) {
+      if (earlier.phase === "opening") this.#nodes.failed(earlier.node, "silent", now);
+    }
+    this.#nodes.reached(attempt.node);
     this.#attempts = this.#attempts.filter((it) => it !== attempt);
-    if (oldest?.phase === "opening") this.giveUp(oldest, "silent", now);
+    [this.#invitedTo, this.#needsLink] = [undefined, false];
+  }
+
+  /** Ends the search, until it is tended again. */
+  stop(): void {
+    this.#needsLink = false;
+    this.closeAll();
   }
 
   closeAll(): void {
-    [this.#invitedTo, this.#needsLink] = [undefined, false];
+    this.#invitedTo = undefined;
     for (const attempt of this.#attempts.splice(0)) attempt.close();
   }
 

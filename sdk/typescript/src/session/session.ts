@@ -86,8 +86,8 @@ export class Session {
   readonly #renewal = new Renewal();
   /** The one on which the client last said hello, unless it has left that. */
   #link: Link | undefined;
-  /** How many there have been. */
-  #links = 0;
+  /** How many links have had a hello. Each one's number among those is its attachment to the session. */
+  #hellos = 0;
   #claim = newClaim();
   /** When a node first denied the world or the token, if none has welcomed the client since. */
   #shutOutSince: number | undefined;
@@ -135,7 +135,7 @@ export class Session {
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
     this.#renewal.isAwaited = false;
     this.#dropLink();
-    this.#search.closeAll();
+    this.#search.stop();
     this.wake();
     this.closed.emit(reason);
   }
@@ -201,16 +201,17 @@ export class Session {
   }
 
   #tendAttempts(now: number): void {
-    if (this.#ended || this.#renewal.isAwaited) return this.#search.closeAll();
+    if (this.#ended || this.#renewal.isAwaited) return this.#search.stop();
     const attempt = this.#search.tend(this.#link, now);
     if (attempt) this.#moveTo(attempt, now);
   }
 
   #open(node: Node): Link {
     const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
-    const link: Link = new Link(node, ++this.#links, connect, {
+    const link: Link = new Link(node, connect, {
       opened: () => {
         [link.phase, link.openedAt] = ["open", performance.now()];
+        this.#nodes.reached(node);
         if (!this.#link) this.#moveTo(link, link.openedAt);
         this.wake();
       },
@@ -230,17 +231,17 @@ export class Session {
     return link;
   }
 
-  /** Gives up every other socket for this one, and says hello on it. */
+  /** Gives up the link for this socket, and says hello on it. */
   #moveTo(attempt: Link, now: number): void {
     const [link, isInvited] = [this.#link, this.#search.isInvited(attempt)];
-    this.#search.take(attempt, now);
     if (link && !this.#search.hasReasonToMove(link, attempt)) this.#watch.beMorePatient(now);
-    this.#search.closeAll();
+    this.#search.take(attempt, now);
     if (link && isInvited) {
       this.#leave(unavailable(`moving to ${attempt.node.url}, which has more room`), "none");
     } else if (link) {
       const trouble = link.cutOffAt === Infinity ? "went silent" : "is cut off from the world";
-      this.#leave(unavailable(`${link.node.url} ${trouble}`), "silent");
+      const reason = unavailable(`${link.node.url} ${trouble}`);
+      this.#leave(reason, this.#search.heldSince(link) === undefined ? "silent" : reason);
     }
     // The game may have closed the client on hearing of that.
     if (this.#ended) return attempt.close();
@@ -248,7 +249,7 @@ export class Session {
     [this.#link, attempt.phase] = [attempt, "greeted"];
     this.#watch.restart(attempt.openedAt - attempt.dialledAt, now);
     this.clock.linkBegan();
-    attempt.send([encode.hello(this.token, this.#claim, attempt.number)]);
+    attempt.send([encode.hello(this.token, this.#claim, ++this.#hellos)]);
     this.#useMinor3(attempt);
   }
 
@@ -378,6 +379,7 @@ export class Session {
     this.#renewal.welcomed();
     this.token = welcome.token ?? this.token;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
+    this.#search.closeAll();
     this.connected.emit(link.node.url);
   }
 
