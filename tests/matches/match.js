@@ -2,10 +2,10 @@
 
 import { createMatch } from "../../sdk/typescript/dist/reprise.js";
 
-const [node, token, template, key] = process.argv.slice(2);
+const [nodes, token, template, key] = process.argv.slice(2);
 try {
-  const { world, nodes } = await createMatch({ nodes: [node], token, template, key });
-  console.log(`${world} on ${nodes.length} nodes`);
+  const made = await createMatch({ nodes: nodes.split(","), token, template, key });
+  console.log(`${made.world} on ${made.nodes.length} nodes`);
 } catch (error) {
   console.log(`${error.code}: ${error.message}`);
 }

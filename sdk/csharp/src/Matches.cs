@@ -1,11 +1,16 @@
 // Making a match from a template, which is one HTTP request to any node.
+//
+// A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
+// is a cheap probe that is sent to one node after another, and the first to answer that is asked.
 
 using System;
+using System.Collections.Generic;
 using System.Diagnostics;
 using System.IO;
 using System.Linq;
 using System.Net;
 using System.Text.RegularExpressions;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Reprise
@@ -14,8 +19,10 @@ namespace Reprise
     {
         /// <summary>Longer than a node takes to answer that it does not know.</summary>
         private const int RequestTimeoutMs = 7000;
-        /// <summary>While no node can answer, all are asked again after each of these.</summary>
+        /// <summary>While no node can answer, all are asked again after each of these...</summary>
         private static readonly int[] PausesMs = { 100, 200, 400, 800, 1600, 3200 };
+        /// <summary>...unless it has taken this long.</summary>
+        private const int RepeatedForMs = 10000;
         private const string JsonString = @"""((?:[^""\\]|\\.)*)""";
 
         /// <summary>
@@ -25,67 +32,124 @@ namespace Reprise
         public static Task<Options> Create(Options template, string key) => Exit.WaitsFor(Task.Run(async () =>
         {
             var random = new Random(Guid.NewGuid().GetHashCode());
-            foreach (var pause in PausesMs)
+            using (var search = new Search(template, key))
             {
-                var clock = Stopwatch.StartNew();
-                try
+                foreach (var pause in PausesMs)
                 {
-                    return AskEach(template, key);
+                    try
+                    {
+                        return await search.AskEach();
+                    }
+                    catch (RepriseException error)
+                    {
+                        var mayPass = error.Code == ErrorCode.Unavailable || error.Code == ErrorCode.Unknown;
+                        if (!mayPass || search.Clock.ElapsedMilliseconds >= RepeatedForMs) throw;
+                    }
+                    await Task.Delay(random.Next(pause / 2, pause));
                 }
-                catch (RepriseException error)
-                {
-                    var mayPass = error.Code == ErrorCode.Unavailable || error.Code == ErrorCode.Unknown;
-                    if (!mayPass || clock.ElapsedMilliseconds >= RequestTimeoutMs) throw;
-                }
-                await Task.Delay(random.Next(pause / 2, pause));
+                return await search.AskEach();
             }
-            return AskEach(template, key);
         }));
 
-        private static Options AskEach(Options template, string key)
+        private sealed class Search : IDisposable
         {
-            var last = new RepriseException(ErrorCode.Malformed, "give the URL of at least one node");
-            foreach (var node in template.Nodes.OrderBy(_ => Guid.NewGuid()))
+            public readonly Stopwatch Clock = Stopwatch.StartNew();
+
+            private readonly Options template;
+            private readonly string path;
+            private readonly CancellationTokenSource stop = new CancellationTokenSource();
+            /// <summary>Those that are out, each with its node.</summary>
+            private readonly Dictionary<Task, string> probes = new Dictionary<Task, string>();
+            /// <summary>The nodes that have none.</summary>
+            private readonly List<string> idle;
+
+            public Search(Options template, string key)
             {
-                try
+                var wrong = template.Nodes.FirstOrDefault(url => !Node.IsUrl(url));
+                if (wrong != null)
+                    throw new RepriseException(ErrorCode.Malformed, $"`{wrong}` is not a node's URL, such as http://127.0.0.1:7001");
+                this.template = template;
+                path = $"worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}";
+                idle = template.Nodes.OrderBy(_ => Guid.NewGuid()).ToList();
+            }
+
+            /// <summary>Asks each node that answers a probe. It waits for silent ones only if there are no others.</summary>
+            public async Task<Options> AskEach()
+            {
+                RepriseException last = null;
+                var untried = new Queue<string>(idle);
+                idle.Clear();
+                for (var unanswered = 0; untried.Count + probes.Count > 0;)
                 {
-                    return Read(Ask(node, template, key), node, template);
+                    if (untried.Count > 0)
+                    {
+                        probes.Add(Exit.WaitsFor(Probe(untried.Peek())), untried.Dequeue());
+                        unanswered++;
+                    }
+                    var wait = unanswered < Limits.MaxUnanswered ? Limits.FirstOpeningWait : Math.Min(Clock.ElapsedMilliseconds, RequestTimeoutMs);
+                    var late = Task.Delay(untried.Count + idle.Count > 0 ? (int)wait : Timeout.Infinite, stop.Token);
+                    var probe = await Task.WhenAny(probes.Keys.Concat(new[] { late }));
+                    if (probe == late && untried.Count == 0) break;
+                    if (probe == late) continue;
+
+                    var node = probes[probe];
+                    probes.Remove(probe);
+                    idle.Add(node);
+                    unanswered = 0;
+                    try
+                    {
+                        await probe;
+                        return Read(await Send(node, "PUT", path, template.Token), node, template);
+                    }
+                    catch (RepriseException error) when (error.IsTransient)
+                    {
+                        last = error;
+                    }
                 }
-                catch (RepriseException error) when (error.IsTransient)
+                throw last;
+            }
+
+            /// <summary>A lone node needs none, since there is no other to ask.</summary>
+            private async Task Probe(string node)
+            {
+                // Looking up a name may block.
+                if (template.Nodes.Count > 1) await Task.Run(() => Send(node, "GET", "alive", null));
+            }
+
+            private async Task<string> Send(string node, string method, string route, string token)
+            {
+                var request = WebRequest.CreateHttp($"{Regex.Replace(node, "^ws", "http").TrimEnd('/')}/v1/{route}");
+                request.Method = method;
+                if (method == "PUT") request.ContentLength = 0;
+                request.AllowAutoRedirect = false;
+                request.Proxy = null;
+                if (!string.IsNullOrEmpty(token)) request.Headers["Authorization"] = $"Bearer {token}";
+                using (var limit = CancellationTokenSource.CreateLinkedTokenSource(stop.Token))
+                using (limit.Token.Register(request.Abort))
                 {
-                    last = error;
-                }
-                catch (Exception error) when (error is WebException || error is IOException)
-                {
-                    last = new RepriseException(ErrorCode.Unavailable, $"{node} made no match: {error.Message}");
+                    limit.CancelAfter(RequestTimeoutMs);
+                    try
+                    {
+                        using (var response = await ResponseTo(request))
+                        using (var reader = new StreamReader(response.GetResponseStream()))
+                            return await reader.ReadToEndAsync();
+                    }
+                    catch (Exception error) when (error is WebException || error is IOException || limit.IsCancellationRequested)
+                    {
+                        var problem = limit.IsCancellationRequested ? "it did not answer" : error.Message;
+                        throw new RepriseException(ErrorCode.Unavailable, $"{node} made no match: {problem}");
+                    }
                 }
             }
-            throw last;
+
+            public void Dispose() => stop.Cancel();
         }
 
-        private static string Ask(string node, Options template, string key)
-        {
-            if (!Node.IsUrl(node))
-                throw new RepriseException(ErrorCode.Malformed, $"`{node}` is not a node's URL, such as http://127.0.0.1:7001");
-            var root = Regex.Replace(node, "^ws", "http").TrimEnd('/');
-            var request = WebRequest.CreateHttp(
-                $"{root}/v1/worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}");
-            request.Method = "PUT";
-            request.ContentLength = 0;
-            request.Timeout = request.ReadWriteTimeout = RequestTimeoutMs;
-            request.AllowAutoRedirect = false;
-            request.Proxy = null;
-            if (!string.IsNullOrEmpty(template.Token)) request.Headers["Authorization"] = $"Bearer {template.Token}";
-            using (var response = Send(request))
-            using (var reader = new StreamReader(response.GetResponseStream()))
-                return reader.ReadToEnd();
-        }
-
-        private static WebResponse Send(WebRequest request)
+        private static async Task<WebResponse> ResponseTo(WebRequest request)
         {
             try
             {
-                return request.GetResponse();
+                return await request.GetResponseAsync();
             }
             catch (WebException refusal) when (refusal.Response != null)
             {
@@ -102,16 +166,7 @@ namespace Reprise
                 var code = Enum.TryParse(spelling, true, out ErrorCode known) ? known : ErrorCode.Unavailable;
                 throw new RepriseException(code, Field(answer, "message").FirstOrDefault() ?? "the node made no match");
             }
-            return new Options(name, Entrances(template, node, Field(answer, "urls")))
-            {
-                Token = template.Token,
-                Discover = template.Discover,
-                Compress = template.Compress,
-                PingAfterMs = template.PingAfterMs,
-                LeaveAfterMs = template.LeaveAfterMs,
-                IdleMs = template.IdleMs,
-                OpenSocket = template.OpenSocket,
-            };
+            return template.For(name, Entrances(template, node, Field(answer, "urls")));
         }
 
         /// <summary>If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach.</summary>

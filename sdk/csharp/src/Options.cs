@@ -18,8 +18,8 @@ namespace Reprise
             Nodes = nodes;
         }
 
-        public string World { get; }
-        public IReadOnlyList<string> Nodes { get; }
+        public string World { get; private set; }
+        public IReadOnlyList<string> Nodes { get; private set; }
 
         /// <summary>A player's token, or an administrator's. If it is null or empty, the client is a new guest.</summary>
         public string Token { get; set; }
@@ -58,5 +58,14 @@ namespace Reprise
 
         /// <summary>Opens a WebSocket. Replace it where .NET's is missing, as in a web build.</summary>
         public Func<Uri, ISocket> OpenSocket { get; set; } = url => new BackgroundSocket(url);
+
+        /// <summary>The same options for another world.</summary>
+        internal Options For(string world, string[] nodes)
+        {
+            var copy = (Options)MemberwiseClone();
+            copy.World = world;
+            copy.Nodes = nodes;
+            return copy;
+        }
     }
 }

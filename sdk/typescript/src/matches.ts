@@ -1,12 +1,19 @@
 // Making a match from a template, which is one HTTP request to any node.
+//
+// A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
+// is a cheap probe that is sent to one node after another, and the first to answer that is asked.
 
 import { ERROR_CODES, RepriseError } from "./errors.js";
+import { FIRST_OPENING_WAIT_MS, MAX_UNANSWERED } from "./limits.js";
 import { socketUrl } from "./session/link.js";
+import { aliveUrl } from "./session/probes.js";
 
 /** Longer than a node takes to answer that it does not know. */
 const REQUEST_TIMEOUT_MS = 7000;
-/** While no node can answer, all are asked again after each of these. */
+/** While no node can answer, all are asked again after each of these... */
 const PAUSES_MS = [100, 200, 400, 800, 1600, 3200];
+/** ...unless it has taken this long. */
+const REPEATED_FOR_MS = 10_000;
 
 export interface MatchOptions {
   /** The URLs of one or more nodes. */
@@ -33,33 +40,128 @@ interface Answer {
 
 /** Makes the template's match with this key, unless there is one. It resolves once that can be entered. */
 export async function createMatch(options: MatchOptions): Promise<Match> {
-  for (const pause of PAUSES_MS) {
-    const began = performance.now();
-    try {
-      return await askEach(options);
-    } catch (error) {
-      const mayPass =
-        error instanceof RepriseError && ["unavailable", "unknown"].includes(error.code);
-      if (!mayPass || performance.now() >= began + REQUEST_TIMEOUT_MS) throw error;
+  const search = new Search(options);
+  try {
+    for (const pause of PAUSES_MS) {
+      try {
+        return await search.askEach();
+      } catch (error) {
+        const mayPass =
+          error instanceof RepriseError && ["unavailable", "unknown"].includes(error.code);
+        if (!mayPass || performance.now() >= search.began + REPEATED_FOR_MS) throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, (pause * (1 + Math.random())) / 2));
     }
-    await new Promise((resolve) => setTimeout(resolve, (pause * (1 + Math.random())) / 2));
+    return await search.askEach();
+  } finally {
+    search.stop();
   }
-  return askEach(options);
 }
 
-async function askEach(options: MatchOptions): Promise<Match> {
-  const first = Math.floor(Math.random() * options.nodes.length);
-  let last = new RepriseError("malformed", "give the URL of at least one node");
-  for (const node of [...options.nodes.slice(first), ...options.nodes.slice(0, first)]) {
-    const { name, urls, error } = await ask(node, options);
-    if (name !== undefined && urls !== undefined) {
-      return { world: name, nodes: entrances(options.nodes, node, urls) };
-    }
-    const code = ERROR_CODES.find((it) => it === (error?.code ?? "unavailable")) ?? "unrecognised";
-    last = new RepriseError(code, error?.message ?? `${node} made no match`, error?.retry_after_ms);
-    if (!last.isTransient) break;
+interface Probed {
+  probe: Probe;
+  /** Why the node could not be reached, unless it could. */
+  failure: Answer | undefined;
+}
+
+/** Finds out whether anything answers at a node's address. */
+class Probe {
+  readonly node: string;
+  readonly ended: Promise<Probed>;
+  readonly #controller = new AbortController();
+
+  constructor(node: string, isNeeded: boolean) {
+    this.node = node;
+    this.ended = this.#send(isNeeded).then((failure) => ({ probe: this, failure }));
   }
-  throw last;
+
+  async #send(isNeeded: boolean): Promise<Answer | undefined> {
+    if (!isNeeded) return undefined;
+    const { signal } = this.#controller;
+    const timer = setTimeout(() => this.stop(), REQUEST_TIMEOUT_MS);
+    try {
+      const request = { mode: "no-cors", credentials: "omit", cache: "no-store", signal } as const;
+      // Once the answer has been read, its connection can be used again.
+      await (await fetch(aliveUrl(this.node), request)).arrayBuffer();
+      return undefined;
+    } catch (problem) {
+      return unreached(this.node, problem);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  stop(): void {
+    this.#controller.abort();
+  }
+}
+
+class Search {
+  readonly began = performance.now();
+  readonly #options: MatchOptions;
+  readonly #probes = new Set<Probe>();
+  /** The nodes that have no probe out. */
+  readonly #idle: string[] = [];
+
+  constructor(options: MatchOptions) {
+    this.#options = options;
+    for (const node of options.nodes) {
+      socketUrl(node, options.template);
+      this.#idle.splice(Math.floor(Math.random() * (this.#idle.length + 1)), 0, node);
+    }
+  }
+
+  /** Asks each node that answers a probe. It waits for silent ones only if there are no others. */
+  async askEach(): Promise<Match> {
+    const { nodes } = this.#options;
+    let last = new RepriseError("malformed", "give the URL of at least one node");
+    const untried = this.#idle.splice(0);
+    for (let unanswered = 0; untried.length + this.#probes.size > 0;) {
+      for (const node of untried.splice(0, 1)) {
+        // A lone node needs no probe, since there is no other to ask.
+        this.#probes.add(new Probe(node, nodes.length > 1));
+        unanswered++;
+      }
+      const age = Math.min(performance.now() - this.began, REQUEST_TIMEOUT_MS);
+      const wait = unanswered < MAX_UNANSWERED ? FIRST_OPENING_WAIT_MS : age;
+      const probed = await this.#nextProbed(
+        untried.length + this.#idle.length > 0 ? wait : undefined,
+      );
+      if (!probed && untried.length === 0) break;
+      if (!probed) continue;
+
+      const { node } = probed.probe;
+      this.#probes.delete(probed.probe);
+      this.#idle.push(node);
+      unanswered = 0;
+      const { name, urls, error } = probed.failure ?? (await ask(node, this.#options));
+      if (name !== undefined && urls !== undefined) {
+        return { world: name, nodes: entrances(nodes, node, urls) };
+      }
+      const code =
+        ERROR_CODES.find((it) => it === (error?.code ?? "unavailable")) ?? "unrecognised";
+      last = new RepriseError(
+        code,
+        error?.message ?? `${node} made no match`,
+        error?.retry_after_ms,
+      );
+      if (!last.isTransient) break;
+    }
+    throw last;
+  }
+
+  #nextProbed(withinMs: number | undefined): Promise<Probed | undefined> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const late = new Promise<undefined>((resolve) => {
+      if (withinMs !== undefined) timer = setTimeout(() => resolve(undefined), withinMs);
+    });
+    const ends = [...this.#probes].map((it) => it.ended);
+    return Promise.race([...ends, late]).finally(() => clearTimeout(timer));
+  }
+
+  stop(): void {
+    for (const probe of this.#probes) probe.stop();
+  }
 }
 
 /** If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach. */
@@ -80,6 +182,10 @@ async function ask(node: string, { token, template, key }: MatchOptions): Promis
     });
     return (await response.json()) as Answer;
   } catch (problem) {
-    return { error: { code: "unavailable", message: `${node} made no match: ${problem}` } };
+    return unreached(node, problem);
   }
+}
+
+function unreached(node: string, problem: unknown): Answer {
+  return { error: { code: "unavailable", message: `${node} made no match: ${problem}` } };
 }

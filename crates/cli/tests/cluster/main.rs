@@ -95,6 +95,7 @@ mod scrubbing;
 mod seats;
 mod security;
 mod signatures;
+mod silent_nodes;
 mod sites;
 mod sleep;
 mod slow_peers;

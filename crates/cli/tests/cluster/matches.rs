@@ -1,5 +1,6 @@
 //! Templates, the matches that are made from them, and who may make one.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
 
@@ -209,12 +210,9 @@ fn players_make_matches_only_on_the_owners_terms() {
     assert_eq!(stage.listed("arena--c")["closed"], true);
 }
 
-#[test]
-fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
-    let stage = Stage::start("mischief", &["arena"], &[]);
-    stage.order("world template arena");
-    let folder = tempfile::TempDir::new().unwrap();
-    let program = folder.path().join("Match.exe");
+/// The programs that make a match with the TypeScript client and the C# one, each after what runs it.
+pub(crate) fn match_makers(folder: &Path) -> [(&'static str, PathBuf); 2] {
+    let program = folder.join("Match.exe");
     let mut compile = Command::new("mcs");
     compile.arg(format!(
         "-recurse:{}",
@@ -223,11 +221,19 @@ fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
     run(compile
         .arg(repository("tests/matches/Match.cs"))
         .arg(format!("-out:{}", program.display())));
-
-    for (runner, program) in [
+    [
         ("node", repository("tests/matches/match.js")),
         ("mono", program),
-    ] {
+    ]
+}
+
+#[test]
+fn the_typescript_and_csharp_clients_make_matches_and_say_why_they_cannot() {
+    let stage = Stage::start("mischief", &["arena"], &[]);
+    stage.order("world template arena");
+    let folder = tempfile::TempDir::new().unwrap();
+
+    for (runner, program) in match_makers(folder.path()) {
         let ask = |template: &str| {
             let arguments = [&*stage.urls[0], &stage.token, template, runner];
             output(Command::new(runner).arg(&program).args(arguments)).unwrap()

@@ -8,6 +8,10 @@ const UNPROBED_OPENING_MS = 5000;
 
 const failedAt = new WeakMap<Node, number>();
 
+export function aliveUrl(node: string): string {
+  return `${node.replace(/^ws/, "http").replace(/\/+$/, "")}/v1/alive`;
+}
+
 export function noteFailedOpening(node: Node): void {
   if (globalThis.navigator?.userAgent?.includes("Firefox/")) failedAt.set(node, performance.now());
 }
@@ -15,9 +19,8 @@ export function noteFailedOpening(node: Node): void {
 /** Whether anything answers at the node's address. There is no need to ask if it returns nothing. */
 export function probeBeforeOpening(node: Node): Promise<boolean> | undefined {
   if (performance.now() >= (failedAt.get(node) ?? -Infinity) + UNPROBED_OPENING_MS) return;
-  const url = `${node.url.replace(/^ws/, "http").replace(/\/+$/, "")}/v1/alive`;
   const signal = AbortSignal.timeout(UNPROBED_OPENING_MS);
-  return fetch(url, { mode: "no-cors", cache: "no-store", signal }).then(
+  return fetch(aliveUrl(node.url), { mode: "no-cors", cache: "no-store", signal }).then(
     () => true,
     () => false,
   );
