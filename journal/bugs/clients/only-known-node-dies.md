@@ -16,4 +16,8 @@
 
 **Not done.** A node that refuses a client could name the world's nodes as well. But a client replaces its list with what it is told, and a node that is cut off has an old one.
 
-**Still open.** A client that has never been welcomed goes round its URLs at two to four seconds each. In seed 950003713 a world needed two accepted losses, and served again 11.5 s after the storm. Four of the player's seven URLs were of nodes that never reached the directory, and it spent the rest of the 20 s on those.
+**Since then** the [search was rebuilt](../../decisions/silent-nodes.md), which keeps the three results without the first row's special case. Silent strangers are now dialled side by side.
+A spare socket whose node has refused and then lost its power is given up after ten seconds. That was the suspect in seed 951003018, and `a_spare_whose_node_has_refused_and_then_lost_its_power_is_given_up` was seen to fail without it.
+
+**Still so.** A client that has never been welcomed, and has been refused for over twelve seconds, goes round its URLs at two to four seconds each. In seed 950003713 a world needed two accepted losses, and served again 11.5 s after the storm. Four of the player's seven URLs were of nodes that never reached the directory, and it spent the rest of the 20 s on those.
+That back-off is what keeps a crowd from nodes that refuse, so it stays. A game's `connect` gives up after ten seconds, before it is reached, unless the player has been told to wait.

@@ -1,0 +1,16 @@
+# B8903. Making a match took 7 s for each dead node that the client happened to ask
+
+**Found by** the outside test of the launch night at 2f4e801e.
+
+**How it showed.** With one machine of three dead, a quarter to a third of 200 matches took 7 s. Beside a lost zone, the Rust client's p99 was 12 to 25 s.
+
+**Cause.** Nodes were asked one at a time, under the whole request's time-out. A round that had met a dead node was also never repeated.
+
+**Fix.** Each client probes `/v1/alive` at one node after another, 400 ms apart, and asks the first that answers. Rounds are repeated for ten seconds, and do not wait for silent nodes. The [decision](../../decisions/silent-nodes.md) says why it is not the request that is sent twice.
+The slowest of the same matches that were asked for after the death took 0.6 s.
+
+**Test.** `no_client_asks_a_silent_node_for_a_match`, for Rust, TypeScript and C#.
+
+**Cost.** One more round trip for a client that has several URLs.
+
+**What is left.** A request that is already at a node when its machine dies still waits out its 7 s.
