@@ -33,6 +33,12 @@ impl Request {
         }
     }
 
+    /// A key that the command has drawn would be lost with its process.
+    pub(super) fn advice_if_interrupted(&self) -> Option<String> {
+        let advice = matches!(self.repeat, Some(Repeat::ByKey)).then(|| self.advice())??;
+        Some(format!("the request may or may not have run{advice}"))
+    }
+
     fn advice(&self) -> Option<String> {
         Some(match self.repeat.as_ref()? {
             Repeat::Freely => "; it is safe to run the command again".to_owned(),

@@ -2,11 +2,13 @@
 
 mod doubt;
 mod exchange;
+mod interruption;
 mod reader_tokens;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
@@ -25,6 +27,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A node that takes longer to say that it is alive is passed over, if another says so in time.
 const ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it has to itself, before the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(400);
 /// One that has a request already gets longer, before that is repeated elsewhere.
 const LOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node answers within seconds, unless it is compiling a large module.
@@ -95,6 +99,8 @@ pub(crate) struct Request {
     body: Vec<u8>,
     key: Option<String>,
     nonce: Option<WorldNonce>,
+    /// Whether an answer that gives no nonce is taken only if no other node gives one.
+    seeks_nonce: bool,
     /// Whether it may be sent again after an attempt whose outcome is unknown.
     is_repeatable: bool,
     /// What its user is advised if it writes, and ends with no known outcome.
@@ -120,6 +126,7 @@ impl Request {
             body: body.into(),
             key: None,
             nonce: None,
+            seeks_nonce: false,
             is_repeatable: false,
             repeat: Some(Repeat::Unadvised),
             timeout: ANSWER_TIMEOUT,
@@ -284,7 +291,11 @@ impl Target {
 
     /// The world that a copy serves under the name now. The directory need not be up.
     pub(crate) fn pinned(&self) -> Result<Self, Refusal> {
-        Ok(self.pinned_by(&self.send(Request::get("status"))?))
+        let request = Request {
+            seeks_nonce: self.nonce.is_none(),
+            ..Request::get("status")
+        };
+        Ok(self.pinned_by(&self.send(request)?))
     }
 
     /// The world that the directory has under the name now. No copy need be up.
@@ -380,6 +391,9 @@ impl Target {
 impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
+        let _notice = request
+            .advice_if_interrupted()
+            .map(interruption::Notice::new);
         self.try_each_node(request)
             .map_err(|it| request.explain(it))
     }
@@ -387,7 +401,7 @@ impl Cluster {
     fn try_each_node(&self, request: &Request) -> Result<Value, Refusal> {
         let began = Instant::now();
         let mut give_up_at = began + TIMEOUT;
-        let mut unsettled = None;
+        let (mut unsettled, mut unconfirmed) = (None, None);
         let mut unasked = Vec::from_iter(&self.urls);
         let mut turn = self.next_alive(0);
         loop {
@@ -395,6 +409,10 @@ impl Cluster {
             unasked.retain(|&it| it != url);
             let was_lost = Cell::new(false);
             let refusal = match self.follow(url, request, give_up_at, &was_lost) {
+                Ok(answer) if request.seeks_nonce && answer["nonce"].is_null() => {
+                    unconfirmed = Some(answer);
+                    Refusal::from(ErrorCode::Unavailable.because(format!("{url} is out of touch")))
+                }
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };
@@ -419,6 +437,10 @@ impl Cluster {
                 (true, false) => self.urls.iter().position(is_owed),
                 (false, _) => None,
             };
+            let have_all_had_turns = !next.is_some_and(|it| unasked.contains(&&self.urls[it]));
+            if let Some(answer) = unconfirmed.take_if(|_| may_repeat && have_all_had_turns) {
+                return Ok(answer);
+            }
             turn = next.unwrap_or(turn);
             match refusal.status {
                 307 | 503 if next.is_some() => {}
@@ -479,22 +501,45 @@ impl Cluster {
         let others = || self.urls.iter().filter(|&other| other != url);
         others().next().is_some()
             && !self.probe(url, LOST_TIMEOUT)
-            && others().any(|other| self.probe(other, ALIVE_TIMEOUT))
+            && self
+                .first_to_answer(others().enumerate(), |_| false)
+                .is_some()
     }
 
-    /// The first turn from this one whose node is alive, or this one if none is. A paused node takes
+    /// The next turn from this one whose node is alive, or this one if none is. A paused node takes
     /// connections, and a request that it has been sent can be neither taken back nor always repeated.
     fn next_alive(&self, turn: usize) -> usize {
         let count = self.urls.len();
-        let is_alive = |&turn: &usize| count == 1 || self.is_alive(&self.urls[turn], ALIVE_TIMEOUT);
-        let mut turns = (turn..turn + count).map(|it| it % count);
-        turns.find(is_alive).unwrap_or(turn % count)
+        let turns = (turn..turn + count).map(|it| (it % count, &self.urls[it % count]));
+        let alive = self.first_to_answer(turns, |url| count == 1 || has_just_served(url));
+        alive.unwrap_or(turn % count)
+    }
+
+    /// Probes these nodes in order, until one answers or `is_known_alive`. A silent one holds up the next only for
+    /// its head start.
+    fn first_to_answer<'a>(
+        &self,
+        nodes: impl Iterator<Item = (usize, &'a String)>,
+        is_known_alive: impl Fn(&str) -> bool,
+    ) -> Option<usize> {
+        let (tell, answers) = mpsc::channel();
+        for (number, url) in nodes {
+            if is_known_alive(url) {
+                return Some(number);
+            }
+            let (cluster, url, tell) = (self.clone(), url.clone(), tell.clone());
+            let probe = move || _ = tell.send(cluster.probe(&url, ALIVE_TIMEOUT).then_some(number));
+            reprise_server::spawn_detached(thread::Builder::new(), probe).ok()?;
+            if let Ok(Some(alive)) = answers.recv_timeout(HEAD_START) {
+                return Some(alive);
+            }
+        }
+        drop(tell);
+        answers.iter().flatten().next()
     }
 
     fn is_alive(&self, url: &str, timeout: Duration) -> bool {
-        let last = LAST_SERVED.with_borrow(Clone::clone);
-        let last = last.filter(|(_, at)| at.elapsed() < TIMEOUT);
-        last.is_some_and(|(nodes, _)| nodes.iter().any(|it| it == url)) || self.probe(url, timeout)
+        has_just_served(url) || self.probe(url, timeout)
     }
 
     pub(crate) fn probe(&self, url: &str, timeout: Duration) -> bool {
@@ -560,6 +605,11 @@ impl Cluster {
             is_lost,
         )
     }
+}
+
+fn has_just_served(url: &str) -> bool {
+    let last = LAST_SERVED.with_borrow(Clone::clone);
+    last.is_some_and(|(nodes, at)| at.elapsed() < TIMEOUT && nodes.iter().any(|it| it == url))
 }
 
 fn uri_of(url: &str, path: &str) -> String {

@@ -1,13 +1,20 @@
-//! Lists of URLs in which some answer nothing, not even with a reset, as when their machines are gone.
+//! Lists of URLs in which some answer nothing, not even with a reset, as when their machines are gone,
+//! or are cut off from the rest.
 
 use std::io::Read;
 use std::net::TcpListener;
-use std::process::Command;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
 
 use reprise_client::{Config, Match};
+use rustix::process::{Pid, Signal, kill_process};
 
+use crate::in_doubt::pretend;
 use crate::matches::match_makers;
-use crate::rig::{Stage, assert_says, finish, output};
+use crate::rig::{PATIENCE, Stage, assert_says, finish, output, wait_until};
 
 /// A port whose connections are never taken up.
 struct SilentNode(TcpListener);
@@ -57,4 +64,91 @@ fn no_client_asks_a_silent_node_for_a_match() {
     let requests = String::from_iter(silent.iter().map(SilentNode::requests));
     assert!(!requests.contains("PUT"), "{requests}");
     assert_says(requests, "GET /v1/alive");
+}
+
+const CONFIRMED: &str = r#"{"nonce":"0000000000000001","affected":[1],"position":7}"#;
+const UNCONFIRMED: &str = r#"{"nonce":null,"unconfirmed_nonce":"0000000000000002"}"#;
+
+fn command_at(urls: &[String], words: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    (command.args(words)).args(["--world=bank", "--url", &urls.join(",")]);
+    command
+}
+
+#[test]
+fn the_command_asks_the_next_node_while_it_still_waits_for_a_silent_one() {
+    // The first node answers its probe once the second has been sent one, and the second never does.
+    let is_second_probed = Arc::new(AtomicBool::new(false));
+    let seen = is_second_probed.clone();
+    let first = pretend(move |_| {
+        wait_until("the second probe", || seen.load(Ordering::SeqCst));
+        (200, CONFIRMED)
+    });
+    let second = pretend(move |_| {
+        is_second_probed.store(true, Ordering::SeqCst);
+        thread::sleep(PATIENCE);
+        (200, CONFIRMED)
+    });
+    let (note, heard) = mpsc::channel();
+    let last = pretend(move |head| {
+        _ = note.send(head.to_owned());
+        (200, CONFIRMED)
+    });
+    let urls = [first, second, last];
+
+    // A busy machine may miss the head start, but one node at a time always ends at the last.
+    wait_until("the first node to be chosen", || {
+        output(&mut command_at(&urls, &["call", "transfer"])).unwrap();
+        heard.try_iter().count() == 0
+    });
+}
+
+#[test]
+fn a_write_gets_its_nonce_from_a_node_that_is_in_touch() {
+    let cut_off = pretend(|head| match head.starts_with("GET") {
+        true => (200, UNCONFIRMED),
+        false => (503, r#"{"error":{"code":"unavailable","message":"no"}}"#),
+    });
+    let in_touch = pretend(|head| {
+        let has_nonce = (head.to_lowercase()).contains("reprise-nonce: 0000000000000001");
+        match head.starts_with("GET") || has_nonce {
+            true => (200, CONFIRMED),
+            false => (428, r#"{"error":{"code":"nonce_required","message":"no"}}"#),
+        }
+    });
+    let urls = [SilentNode::new().url(), cut_off, in_touch];
+
+    output(&mut command_at(&urls, &["sql", "DELETE FROM account"])).unwrap();
+}
+
+#[test]
+fn a_write_that_is_interrupted_prints_its_key() {
+    let (note, heard) = mpsc::channel();
+    let node = pretend(move |head| {
+        let mut lines = head.lines().map(str::to_lowercase);
+        if let Some(key) =
+            lines.find_map(|it| Some(it.strip_prefix("idempotency-key: ")?.to_owned()))
+        {
+            _ = note.send(key);
+            thread::sleep(PATIENCE);
+        }
+        (200, CONFIRMED)
+    });
+    let urls = [node];
+
+    for (words, signal) in [
+        (["call", "transfer"], Signal::INT),
+        (["sql", "DELETE FROM account"], Signal::TERM),
+    ] {
+        let mut command = command_at(&urls, &words);
+        let child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let key = heard.recv_timeout(PATIENCE).unwrap();
+
+        kill_process(Pid::from_child(&child), signal).unwrap();
+
+        let ended = child.wait_with_output().unwrap();
+        assert_eq!(ended.status.signal(), Some(signal.as_raw()));
+        let said = String::from_utf8(ended.stderr).unwrap();
+        assert_says(said, &format!("repeat it with --key {key}"));
+    }
 }

@@ -158,7 +158,9 @@ async fn sign_in<'a>(
     if bearer.identity.is_owner()
         && let Answer::Json(status) = reader.ask(RequestKind::Status).await?
     {
-        reader.nonce = status["nonce"].as_str().and_then(|it| it.parse().ok());
+        // The session reads this node's copy, so that is the world that its writes mean, even if the node is out of touch.
+        let nonce = (status["nonce"].as_str()).or(status["unconfirmed_nonce"].as_str());
+        reader.nonce = nonce.and_then(|it| it.parse().ok());
     }
 
     // Guests cost nothing, and must not be able to shut an administrator out.
