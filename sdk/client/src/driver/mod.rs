@@ -38,9 +38,19 @@ pub struct Client {
 
 impl Client {
     /// Connects to a world, on the current Tokio runtime.
-    pub async fn connect(mut config: Config, world: &str) -> Result<Self, Error> {
+    pub async fn connect(config: Config, world: &str) -> Result<Self, Error> {
+        Self::connect_after(config, world, |_| {}).await
+    }
+
+    /// The same, with listeners that `prepare` adds before the first view is asked for.
+    pub(crate) async fn connect_after(
+        mut config: Config,
+        world: &str,
+        prepare: impl FnOnce(&Self),
+    ) -> Result<Self, Error> {
         let view = std::mem::take(&mut config.view);
         let (client, first_welcome) = Self::start(config, world)?;
+        prepare(&client);
         let loaded = (!view.is_empty()).then(|| client.set_view(view));
         first_welcome.await?;
         if let Some(loaded) = loaded {

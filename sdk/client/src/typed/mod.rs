@@ -59,15 +59,15 @@ impl<Tables: Bindings> World<Tables> {
     /// Connects to a world, on the current Tokio runtime.
     pub async fn connect(mut config: Config, name: &str) -> Result<Self, Error> {
         config.expected = Tables::EXPECTED;
-        let client = Client::connect(config, name).await?;
-        let world = Self {
+        let (tables, new_callbacks) = (Arc::default(), Arc::default());
+        let listener = Self::listener(Arc::clone(&tables), Arc::clone(&new_callbacks));
+        let client = Client::connect_after(config, name, |it| it.on_event(listener)).await?;
+        Ok(Self {
             reducers: Caller::new(client.clone(), None).into(),
             client,
-            tables: Arc::default(),
-            new_callbacks: Arc::default(),
-        };
-        world.client.on_event(world.listener());
-        Ok(world)
+            tables,
+            new_callbacks,
+        })
     }
 
     /// The rows in the view. Updates wait until the guard is dropped, so hold it across no `await`.
@@ -123,8 +123,10 @@ impl<Tables: Bindings> World<Tables> {
         }
     }
 
-    fn listener(&self) -> impl FnMut(&Event, &Cache) + Send + use<Tables> {
-        let (tables, new) = (self.tables.clone(), self.new_callbacks.clone());
+    fn listener(
+        tables: Arc<TablesLock<Tables>>,
+        new: Arc<Mutex<Vec<Callback<Tables>>>>,
+    ) -> impl FnMut(&Event, &Cache) + Send + use<Tables> {
         let (mut follower, mut callbacks) = (Follower::default(), Vec::new());
         move |event, cache| {
             if !matches!(event, Event::Updated { .. }) {

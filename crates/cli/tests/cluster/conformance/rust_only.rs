@@ -82,3 +82,18 @@ fn a_call_by_json_is_packed_once_for_a_reducer_that_has_grown() {
     let placed = stage.rows("SELECT zone, worth FROM piece");
     assert_eq!(placed, json!([{"zone": 3, "worth": 42}]));
 }
+
+#[test]
+fn a_view_that_is_named_in_the_config_is_in_the_tables_once_connected() {
+    let (stage, runtime) = (Stage::alone("gamut"), Runtime::new().unwrap());
+    stage.run("place", json!({"tag": 1, "zone": 1, "worth": 5}));
+    let config = Config::new(&stage.urls).view(["SELECT * FROM piece"]);
+
+    let mut connected = None;
+    wait_until("a client with a view", || {
+        connected = (runtime.block_on(World::connect(config.clone(), "gamut"))).ok();
+        connected.is_some()
+    });
+
+    assert_eq!(connected.unwrap().tables().piece.len(), 1);
+}
