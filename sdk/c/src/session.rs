@@ -1,6 +1,6 @@
 //! A client's thread: it gives the game's requests to the Rust client, and turns what that says into events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -28,6 +28,52 @@ pub(crate) enum Request {
         sql: String,
         table: Option<String>,
     },
+}
+
+impl Request {
+    fn deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Call { deadline, .. } => *deadline,
+            _ => None,
+        }
+    }
+
+    fn needs_schema(&self) -> bool {
+        matches!(
+            self,
+            Self::Call {
+                arguments: Arguments::Json(_),
+                ..
+            }
+        )
+    }
+}
+
+/// The requests that wait for the first welcome, numbered in the order in which they were made.
+#[derive(Default)]
+struct Held {
+    requests: BTreeMap<u64, (Ticket, Request)>,
+    deadlines: BTreeSet<(Instant, u64)>,
+    count: u64,
+}
+
+impl Held {
+    fn add(&mut self, ticket: Ticket, request: Request) {
+        self.count += 1;
+        (self.deadlines).extend(request.deadline().map(|at| (at, self.count)));
+        self.requests.insert(self.count, (ticket, request));
+    }
+
+    /// Waits for the next deadline, and refuses its call.
+    async fn expire_next(&mut self) {
+        let Some(&(deadline, number)) = self.deadlines.first() else {
+            return std::future::pending().await;
+        };
+        tokio::time::sleep_until(deadline.into()).await;
+        self.deadlines.pop_first();
+        let (ticket, _) = self.requests.remove(&number).expect("it is held");
+        ticket.refuse(&ErrorCode::Unavailable.because("the call's deadline passed"));
+    }
 }
 
 pub(crate) enum Arguments {
@@ -71,7 +117,7 @@ pub(crate) async fn run(
     };
 
     // A call in JSON needs the schema, so it and all that follows it wait for the first welcome.
-    let (mut is_welcomed, mut held) = (false, None);
+    let (mut is_welcomed, mut held) = (false, Held::default());
     tokio::pin!(welcome, closing);
     let trouble = loop {
         tokio::select! {
@@ -80,14 +126,17 @@ pub(crate) async fn run(
             welcomed = &mut welcome, if !is_welcomed => match welcomed {
                 Ok(()) => {
                     is_welcomed = true;
-                    held.take().into_iter().for_each(submit);
+                    std::mem::take(&mut held).requests.into_values().for_each(submit);
                 }
                 Err(error) => break Some(error),
             },
-            Some(request) = requests.recv(), if held.is_none() => match request.1 {
-                Request::Call { arguments: Arguments::Json(_), .. } if !is_welcomed => held = Some(request),
-                _ => submit(request),
-            },
+            () = held.expire_next() => {}
+            Some((ticket, request)) = requests.recv() => {
+                match !is_welcomed && (request.needs_schema() || !held.requests.is_empty()) {
+                    true => held.add(ticket, request),
+                    false => submit((ticket, request)),
+                }
+            }
             () = client.stopped() => break Some(crate::broken()),
             _ = &mut closing => break None,
         }
@@ -272,6 +321,45 @@ pub(crate) const LOOKUP_LINGER: Duration = Duration::from_millis(100);
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn calls_that_wait_for_the_first_welcome_are_refused_when_their_time_is_up() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = Config::new([format!("http://{}", silent.local_addr().unwrap())]);
+        let (mailbox, (send, mut requests)) =
+            (Arc::<Mailbox>::default(), mpsc::unbounded_channel());
+        let json = || Arguments::Json("{}".into());
+        for (number, arguments, timeout_ms) in [
+            (1, json(), 0),
+            (2, json(), 1),
+            (3, Arguments::Packed(Vec::new()), 2),
+        ] {
+            let call = crate::call("dig".into(), arguments, timeout_ms);
+            assert!(send.send((Ticket::new(number, &mailbox), call)).is_ok());
+        }
+        let (close, closing) = oneshot::channel();
+
+        let events = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut runtime = tokio::runtime::Builder::new_current_thread();
+                let running = run((config, "mine"), mailbox.clone(), &mut requests, closing);
+                runtime.enable_all().build().unwrap().block_on(running)
+            });
+            let next = || {
+                mailbox.wait(Duration::from_secs(60));
+                let event = mailbox.take().unwrap().event;
+                (event.kind, event.request, event.outcome)
+            };
+            let events = [next(), next()];
+            drop(close);
+            events
+        });
+
+        assert_eq!(
+            events,
+            [2, 3].map(|it| (EventKind::Settled, it, Outcome::Refused))
+        );
+    }
 
     #[test]
     fn a_panic_on_the_clients_thread_closes_it_and_leaves_its_calls_unknown() {
