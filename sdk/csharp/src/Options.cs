@@ -24,7 +24,7 @@ namespace Reprise
         /// <summary>A player's token, or an administrator's. If it is null or empty, the client is a new guest.</summary>
         public string Token { get; set; }
 
-        /// <summary>Gives a fresh token when the one in use is refused. If it throws, it is called again.</summary>
+        /// <summary>Gives a fresh token when the one in use is refused. If it throws or takes ten seconds, it is called again.</summary>
         public Func<Task<string>> RefreshToken { get; set; }
 
         /// <summary>Whether to use the other nodes that these name, too.</summary>

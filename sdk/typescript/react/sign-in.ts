@@ -14,6 +14,8 @@ const RETRY_MS = 1000;
 const MAX_RETRY_MS = 4000;
 /** How long a page waits for its function as it loads or leaves, or while that fails. */
 const PATIENCE_MS = 3000;
+/** How long an answer that is needed is awaited before the function is asked again. A late one still counts. */
+const ANSWER_MS = 10_000;
 
 /** The calls that were made while one function was the newest. */
 interface Hold {
@@ -43,7 +45,7 @@ export class SignIn {
   #player: string | undefined;
   /** Whether that function makes a new player each time, as one that asks for a guest does. */
   #isMinted: boolean;
-  /** The answer of a function that was asked as the page loaded, until it comes. */
+  /** The answer of a function that was asked as the page loaded, until it comes or is first waited for. */
   #first: Promise<string> | undefined;
   #isPausing = false;
   #retryMs = RETRY_MS;
@@ -67,7 +69,9 @@ export class SignIn {
   /** What the client is given as its `refreshToken`. */
   readonly refresh = async (): Promise<string> => {
     const { refresh, number } = this.#newest;
-    return this.#accept((await ((number === 0 && this.#first) || refresh?.())) ?? "", number);
+    const first = number === 0 ? this.#first : undefined;
+    this.#first = undefined;
+    return this.#accept((await (first ?? refresh?.())) ?? "", number);
   };
 
   #accept(token: string, number: number): string {
@@ -102,12 +106,14 @@ export class SignIn {
 
   /** Asks for a token for as long as its issuer is out of reach. */
   async insist(): Promise<string | undefined> {
+    let give: (token: string) => void = () => {};
+    const given = new Promise<string>((resolve) => {
+      give = resolve;
+    });
     while (this.#isWatching) {
-      try {
-        return await this.refresh();
-      } catch {
-        await new Promise((resume) => setTimeout(resume, RETRY_MS));
-      }
+      const failed = this.refresh().then(give, () => soon(given, RETRY_MS));
+      const token = await soon(Promise.race([given, failed]), ANSWER_MS);
+      if (typeof token === "string") return token;
     }
     return undefined;
   }
@@ -148,6 +154,8 @@ export class SignIn {
       void this.check();
     }, CHECK_PAUSE_MS);
     const ask = async () => playerOf((await refresh?.()) ?? "");
+    const askAgain = () => number === this.#newest.number && this.check(true);
+    const overdue = this.#holds.has(number) ? setTimeout(askAgain, ANSWER_MS) : undefined;
     try {
       const player = await ask();
       if (player === this.#player) this.#affirm(number);
@@ -167,7 +175,9 @@ export class SignIn {
       // A guest's function may fail until they sign in, and no call waits for it.
       this.#retryMs =
         isRetry && !this.#player ? Math.min(2 * this.#retryMs, MAX_RETRY_MS) : RETRY_MS;
-      setTimeout(() => number === this.#newest.number && this.check(true), this.#retryMs);
+      setTimeout(askAgain, this.#retryMs);
+    } finally {
+      clearTimeout(overdue);
     }
   }
 
@@ -228,9 +238,9 @@ export class SignIn {
 }
 
 /** Its value, unless it fails or takes too long. */
-function soon<Value>(answer: Promise<Value>): Promise<Value | undefined> {
+function soon<Value>(answer: Promise<Value>, withinMs = PATIENCE_MS): Promise<Value | undefined> {
   return new Promise((resolve) => {
-    const timer = setTimeout(() => resolve(undefined), PATIENCE_MS);
+    const timer = setTimeout(() => resolve(undefined), withinMs);
     void answer.then(resolve, () => resolve(undefined)).finally(() => clearTimeout(timer));
   });
 }

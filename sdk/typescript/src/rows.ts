@@ -13,29 +13,30 @@ type IndexedColumn = Field & { known: Type };
 /** The rows by their values in some columns. */
 class Index {
   readonly #columns: IndexedColumn[];
-  readonly #groups = new Map<string, Set<Fields>>();
+  /** Each holds its rows by their keys, since in a sample one object may move, or be in two places. */
+  readonly #groups = new Map<string, Map<string, Fields>>();
 
-  constructor(columns: IndexedColumn[], rows: Iterable<Fields>) {
+  constructor(columns: IndexedColumn[], rows: Map<string, Fields>) {
     this.#columns = columns;
-    for (const row of rows) this.add(row);
+    for (const [key, row] of rows) this.add(key, row);
   }
 
   get(values: Fields): Iterable<Fields> {
-    return this.#groups.get(this.#key(values)) ?? [];
+    return this.#groups.get(this.#text(values))?.values() ?? [];
   }
 
-  add(row: Fields): void {
-    const key = this.#key(row);
-    this.#groups.set(key, (this.#groups.get(key) ?? new Set<Fields>()).add(row));
+  add(key: string, row: Fields): void {
+    const text = this.#text(row);
+    this.#groups.set(text, (this.#groups.get(text) ?? new Map<string, Fields>()).set(key, row));
   }
 
-  delete(row: Fields): void {
-    const key = this.#key(row);
-    const group = this.#groups.get(key);
-    if (group?.delete(row) && group.size === 0) this.#groups.delete(key);
+  delete(key: string, row: Fields): void {
+    const text = this.#text(row);
+    const group = this.#groups.get(text);
+    if (group?.delete(key) && group.size === 0) this.#groups.delete(text);
   }
 
-  #key(values: Fields): string {
+  #text(values: Fields): string {
     return this.#columns
       .map(({ name, type, known }) => valueText(type, values[name], name, known))
       .join();
@@ -178,7 +179,7 @@ export class RowSet {
       return { ...column, known: typeof known === "string" ? parse(known) : column.type };
     };
     const names = Object.keys(values);
-    const index = this.#indexes.get(names.join()) ?? new Index(names.map(find), this.rows.values());
+    const index = this.#indexes.get(names.join()) ?? new Index(names.map(find), this.rows);
     this.#indexes.set(names.join(), index);
     return index.get(values);
   }
@@ -186,8 +187,8 @@ export class RowSet {
   replace(key: string, row: Fields | undefined): void {
     const old = this.rows.get(key);
     for (const index of this.#indexes.values()) {
-      if (old) index.delete(old);
-      if (row) index.add(row);
+      if (old) index.delete(key, old);
+      if (row) index.add(key, row);
     }
     if (row) this.rows.set(key, row);
     else this.rows.delete(key);

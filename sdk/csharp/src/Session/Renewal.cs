@@ -9,12 +9,16 @@ namespace Reprise
     {
         /// <summary>How long to wait before asking again, if the game could not give one.</summary>
         private const double RetryMs = 1500;
+        /// <summary>How long an answer is awaited before asking again. It doubles up to the second, since the player may be signing in.</summary>
+        private const double FirstPatienceMs = 10000, MaxPatienceMs = 80000;
         /// <summary>A fresh token that no node has judged for this long may have run out on the way.</summary>
         private const double FreshMs = 3000;
 
         private readonly Func<Task<string>> refresh;
-        private Task<string> awaited;
-        private double askedAt;
+        /// <summary>Takes the first token to come, however late.</summary>
+        private TaskCompletionSource<string> awaited;
+        private Task lastRequest;
+        private double askedAt, patience;
         /// <summary>When a refusal begins to call for another token.</summary>
         private double staleAt;
 
@@ -31,29 +35,34 @@ namespace Reprise
             var isStale = now >= staleAt;
             staleAt = double.PositiveInfinity;
             if (refresh == null || !isStale) return false;
-            awaited = Ask(now);
+            awaited = new TaskCompletionSource<string>();
+            patience = FirstPatienceMs;
+            lastRequest = Ask(awaited, now);
             return true;
         }
 
         /// <summary>The new token, if it has just come.</summary>
         public string Poll(double now)
         {
-            if (awaited == null || !awaited.IsCompleted) return null;
-            if (awaited.Exception != null || awaited.IsCanceled)
+            if (awaited == null) return null;
+            if (!awaited.Task.IsCompleted)
             {
-                if (now >= askedAt + RetryMs) awaited = Ask(now);
+                var hasFailed = lastRequest.Exception != null || lastRequest.IsCanceled;
+                if (now < askedAt + (hasFailed ? RetryMs : patience)) return null;
+                if (!hasFailed) patience = Math.Min(2 * patience, MaxPatienceMs);
+                lastRequest = Ask(awaited, now);
                 return null;
             }
-            var token = awaited.Result;
+            var token = awaited.Task.Result;
             awaited = null;
             staleAt = now + FreshMs;
             return string.IsNullOrEmpty(token) ? null : token;
         }
 
-        private async Task<string> Ask(double now)
+        private async Task Ask(TaskCompletionSource<string> answer, double now)
         {
             askedAt = now;
-            return await refresh();
+            answer.TrySetResult(await refresh());
         }
     }
 }

@@ -175,7 +175,7 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
 #[test]
 fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
     let folder = tempfile::tempdir().unwrap();
-    for name in ["cache", "hooks", "prediction", "query"] {
+    for name in ["cache", "hooks", "prediction", "query", "renewal", "rows"] {
         let bundle = folder.path().join(format!("{name}.cjs"));
         run(Command::new(repository("node_modules/.bin/esbuild"))
             .arg(repository(&format!("sdk/typescript/tests/{name}.test.js")))
@@ -199,6 +199,16 @@ fn a_csharp_query_takes_no_step_after_its_limit_but_a_lower_limit() {
     let refused =
         ["Where", "OrderBy", "Join", "Join"].map(|it| format!("`{it}` must come before `Limit`\n"));
     assert_eq!(printed, limited.concat() + &refused.concat());
+}
+
+#[test]
+fn a_csharp_game_whose_token_does_not_come_is_asked_again() {
+    let printed = run_csharp("Tokens", &repository("sdk/csharp/src"));
+
+    assert_eq!(
+        printed,
+        "asked at 0\nasked at 10000\nasked at 30000\nlate\n"
+    );
 }
 
 #[test]
