@@ -56,6 +56,11 @@ impl Clock {
         self.link_ms = 0;
     }
 
+    /// The link's node is too old to send times.
+    pub(crate) fn forget_update_time(&mut self) {
+        self.updated_at = None;
+    }
+
     /// The world may be another of the same name.
     pub(crate) fn session_began(&mut self) {
         (self.freshest, self.updated_at) = (None, None);

@@ -95,6 +95,8 @@ pub(crate) const REFUSED_BEFORE_CHANGING: Duration = Duration::from_secs(2);
 pub(crate) const REFUSED_BEFORE_MOVING: Duration = Duration::from_secs(3);
 /// After this long the view is emptied until it can be restored, if it holds a verdict back.
 pub(crate) const REFUSED_BEFORE_LOSING: Duration = Duration::from_secs(10);
+/// The wait before an older node is asked again for a view that only a newer one has accepted.
+pub(crate) const OLDER_NODE_PAUSE: Duration = Duration::from_secs(1);
 /// The wait before repeating a refused withdrawal or restoration, if the node names none.
 pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 

@@ -77,6 +77,8 @@ namespace Reprise
         public const double RecoveryWait = 600;
         /// <summary>A link that has been in doubt for this long is closed, even if there is nothing to replace it with.</summary>
         public const double MaxDoubt = 5000;
+        /// <summary>The wait before an older node is asked again for a view that only a newer one has accepted.</summary>
+        public const int OlderNodePause = 1000;
         /// <summary>The bytes that a token and a view may take, if the view is asked for before the welcome.</summary>
         public const int MaxEarlyBytes = 15 << 10;
 

@@ -48,6 +48,9 @@ namespace Reprise
 
         internal void LinkBegan() => linkMs = 0;
 
+        /// <summary>The link's node is too old to send times.</summary>
+        internal void ForgetUpdateTime() => UpdatedAt = null;
+
         /// <summary>The world may be another of the same name.</summary>
         internal void SessionBegan() => freshest = UpdatedAt = null;
 

@@ -57,6 +57,8 @@ export const FIRST_OPENING_WAIT_MS = 400;
 export const RECOVERY_WAIT_MS = 600;
 /** A link that has been in doubt for this long is closed, even if there is nothing to replace it with. */
 export const MAX_DOUBT_MS = 5000;
+/** The wait before an older node is asked again for a view that only a newer one has accepted. */
+export const OLDER_NODE_PAUSE_MS = 1000;
 /** The bytes that a token and a view may take, if the view is asked for before the welcome. */
 export const MAX_EARLY_BYTES = 15 << 10;
 

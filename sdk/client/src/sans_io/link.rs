@@ -6,14 +6,15 @@ use std::panic::{self, AssertUnwindSafe};
 use reprise_types::input::Claim;
 use reprise_types::protocol::compression::{Decompressor, is_compressed};
 use reprise_types::protocol::{
-    ClientMessage, Compression, Rows, ServerMessage, Speaks, Standing, Upgraded, VERSION, Welcome,
+    ClientMessage, Compression, Rows, ServerMessage, Speaks, Standing, Swap, Upgraded, VERSION,
+    Welcome,
 };
 use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, NodeId, probe, wire};
 
 use super::nodes::Failure;
 use super::watch::Alarm;
 use super::{Core, new_claim};
-use crate::limits::{TOKEN_FRESH, WORLD_AWAITED};
+use crate::limits::{OLDER_NODE_PAUSE, TOKEN_FRESH, WORLD_AWAITED};
 use crate::{Event, LinkId, Output};
 
 #[derive(Debug)]
@@ -220,8 +221,9 @@ impl Core {
                 self.calls.answered(sequence, answer, now, outbox);
             }
             ServerMessage::Subscribed { request, result } => {
+                let result = self.allow_for_age(result);
                 let refusal = result.as_ref().err().cloned();
-                self.view.subscribed(request, result, now, outbox)?;
+                (self.view).subscribed(request, result, now, &mut self.outbox)?;
                 refusal
                     .into_iter()
                     .for_each(|it| self.mind_refusal(it, now));
@@ -258,6 +260,23 @@ impl Core {
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
         }
         Ok(())
+    }
+
+    /// An older node may not know a query that a newer one has accepted, so its refusal is not the last word.
+    fn allow_for_age(&mut self, result: Result<Swap, Error>) -> Result<Swap, Error> {
+        let is_newer = self.link.as_ref().is_some_and(|it| it.node.is_some());
+        let may_be_too_old = self.has_newer_view && !is_newer && !self.view.is_live();
+        match result {
+            Err(error) if may_be_too_old && error.code == ErrorCode::BadQuery => {
+                let message = format!("this node may be too old for the view: {}", error.message);
+                Err((ErrorCode::Unavailable.because(message)).retry_after(OLDER_NODE_PAUSE))
+            }
+            Err(error) => Err(error),
+            Ok(swap) => {
+                self.has_newer_view = is_newer;
+                Ok(swap)
+            }
+        }
     }
 
     /// A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
@@ -310,6 +329,9 @@ impl Core {
         }
 
         link.phase = Phase::Welcomed;
+        if link.node.is_none() {
+            self.clock.forget_update_time();
+        }
         if let Claim::Open { .. } = self.claim {
             self.calls.session_began();
             self.clock.session_began();

@@ -79,6 +79,8 @@ pub struct Core {
     widened: Vec<crate::expected::Widened>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
+    /// Whether the last node to accept a view spoke minor version 3.
+    has_newer_view: bool,
     /// Why a node last closed a link.
     last_refusal: Option<Error>,
 
@@ -112,6 +114,7 @@ impl Core {
             relied_on: Vec::new(),
             widened: Vec::new(),
             ended: None,
+            has_newer_view: false,
             last_refusal: None,
             calls: Calls::default(),
             view: View::new(seed),

@@ -6,6 +6,7 @@ mod calls;
 mod conversions;
 mod failover;
 mod mischief;
+mod older_nodes;
 mod recorder;
 mod silent_nodes;
 mod stage;

@@ -9,6 +9,8 @@ mod calls;
 mod failover;
 #[path = "../core/mischief.rs"]
 mod mischief;
+#[path = "../core/older_nodes.rs"]
+mod older_nodes;
 #[path = "../core/recorder.rs"]
 mod recorder;
 mod replayer;

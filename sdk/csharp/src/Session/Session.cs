@@ -40,6 +40,8 @@ namespace Reprise
         private double? lastRoundBegan;
         /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
         private Schema schema;
+        /// <summary>Whether the last node to accept a view spoke minor version 3.</summary>
+        private bool hasNewerView;
         /// <summary>Why the client has stopped for good, if it has.</summary>
         private RepriseException ended;
         /// <summary>Why the last link was left.</summary>
@@ -269,6 +271,7 @@ namespace Reprise
             }
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
+            if (link.Speaks == null) Clock.ForgetUpdateTime();
             nodes.Welcomed(link.Node, welcome.Nodes);
             if (number == null) Calls.SessionBegan();
             if (number == null) Clock.SessionBegan();
@@ -288,6 +291,10 @@ namespace Reprise
         /// </summary>
         private void Subscribed(long request, Result<Swap> result)
         {
+            if (result.Error == null) hasNewerView = link.Speaks != null;
+            // An older node may not know a query that a newer one has accepted, so its refusal is not the last word.
+            else if (hasNewerView && link.Speaks == null && !View.IsLive && result.Error.Code == ErrorCode.BadQuery)
+                result.Error = new RepriseException(ErrorCode.Unavailable, $"this node may be too old for the view: {result.Error.Message}", Limits.OlderNodePause);
             View.Subscribed(request, result, Now);
             // A query that is refused for good says nothing of the node's room.
             if (!View.IsLive && result.Error?.IsTransient == false) return;

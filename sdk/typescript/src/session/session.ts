@@ -6,6 +6,7 @@ import { Clock } from "../clock.js";
 import { malformed, RepriseError } from "../errors.js";
 import {
   MAX_EARLY_BYTES,
+  OLDER_NODE_PAUSE_MS,
   REFUSED_BEFORE_LOSING_MS,
   REFUSED_BEFORE_MOVING_MS,
   WORLD_AWAITED_MS,
@@ -18,6 +19,7 @@ import {
   encode,
   type NodeMessage,
   readMessage,
+  type Swap,
   type Welcome,
 } from "../wire/messages.js";
 import { changesAReducer, type Schema } from "../wire/schema.js";
@@ -37,7 +39,7 @@ export interface Options {
   world: string;
   /** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
   token?: string | null | undefined;
-  /** Gives a fresh token when the one in use is refused. If it throws, it is called again. */
+  /** Gives a fresh token when the one in use is refused. If it throws or takes ten seconds, it is called again. */
   refreshToken?: (() => string | Promise<string>) | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
@@ -93,6 +95,8 @@ export class Session {
   #shutOutSince: number | undefined;
   /** When it was first ready to believe them. */
   #lastRoundBegan: number | undefined;
+  /** Whether the last node to accept a view spoke minor version 3. */
+  #hasNewerView = false;
   /** Why the client has stopped for good, if it has. */
   #ended: RepriseError | undefined;
   #alarm: ReturnType<typeof setTimeout> | undefined;
@@ -133,7 +137,7 @@ export class Session {
       this.#link.send([...calls, encode.goodbye()]);
     }
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
-    this.#renewal.isAwaited = false;
+    this.#renewal.stop();
     this.#dropLink();
     this.#search.stop();
     this.wake();
@@ -299,9 +303,7 @@ export class Session {
       case "reply":
         return this.calls.answered(message.sequence, message.answer, now);
       case "subscribed":
-        this.view.subscribed(message.request, message.result, now);
-        if (message.result instanceof RepriseError) this.#mindRefusal(message.result, now);
-        return;
+        return this.#subscribed(link, message.request, message.result, now);
       case "sampled":
         return this.view.sampled(message.query, message.position, message.pieces);
       case "spoilt":
@@ -339,6 +341,20 @@ export class Session {
     }
   }
 
+  /** An older node may not know a query that a newer one has accepted, so its refusal is not the last word. */
+  #subscribed(link: Link, request: number, answer: Swap | RepriseError, now: number): void {
+    const isNewer = link.nodeId !== undefined;
+    let result = answer;
+    if (!(answer instanceof RepriseError)) {
+      this.#hasNewerView = isNewer;
+    } else if (this.#hasNewerView && !isNewer && !this.view.isLive && answer.code === "bad_query") {
+      const message = `this node may be too old for the view: ${answer.message}`;
+      result = new RepriseError("unavailable", message, OLDER_NODE_PAUSE_MS);
+    }
+    this.view.subscribed(request, result, now);
+    if (result instanceof RepriseError) this.#mindRefusal(result, now);
+  }
+
   /**
    * A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
    * are overdue to be replaced.
@@ -371,6 +387,8 @@ export class Session {
     if (this.view.hasResumedInVain(welcome.schema)) return void this.#dropLink();
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
+    // An older node sends no times.
+    if (link.nodeId === undefined) this.clock.updatedAt = undefined;
     this.#nodes.welcomed(link.node, welcome.nodes);
     if ("nonce" in this.#claim) for (const part of [this.calls, this.clock]) part.sessionBegan();
     this.#claim = { session: welcome.session };
@@ -395,7 +413,7 @@ export class Session {
       // One node may not have heard of a world that the others serve.
       this.#believe(error, false, now);
     } else if (error.code === "unauthenticated" && refreshToken && this.#renewal.refused()) {
-      void this.#renewal.ask(refreshToken, (token) => {
+      this.#renewal.ask(refreshToken, (token) => {
         this.token = token || this.token;
         this.wake();
       });
