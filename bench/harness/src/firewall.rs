@@ -5,6 +5,7 @@
 //! while a node is cut off, the peers that it dials take no *new* connection from any node.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -70,6 +71,16 @@ impl Firewall {
         let lost = sent
             .iter()
             .chain(received.iter().filter(|_| cut != Cut::Outgoing));
+        self.drop_all(lost)
+    }
+
+    /// Drops what passes between clients and these ports, in place of any earlier cut.
+    pub(crate) fn cut_clients(&self, ports: &[u16]) -> Result<()> {
+        let each_way = |port| ["sport", "dport"].map(|end| format!("tcp {end} {port}"));
+        self.drop_all(ports.iter().flat_map(each_way))
+    }
+
+    fn drop_all(&self, lost: impl Iterator<Item = impl Display>) -> Result<()> {
         let rules: String = lost.map(|it| format!("iif lo {it} drop; ")).collect();
         // On the way in, since a drop on the way out is reported to the sender's TCP.
         let chain = format!("chain cut {{ type filter hook input priority 0; {rules} }}");

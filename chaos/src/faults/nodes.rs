@@ -57,7 +57,7 @@ struct Node {
     is_paused: bool,
     is_stalled: bool,
     is_full: bool,
-    silence: Option<SilentPort>,
+    silent_ports: Vec<SilentPort>,
     out_since: Option<Time>,
 }
 
@@ -148,7 +148,16 @@ impl Nodes {
     pub(super) fn unplug(&mut self, node: usize) -> Result<()> {
         let usual = self.network.listening(node, node);
         let address = self.addresses.get(&node).copied().unwrap_or(usual);
-        self.nodes[node].silence = Some(SilentPort::hold(address)?);
+        self.nodes[node]
+            .silent_ports
+            .push(SilentPort::hold(address)?);
+        self.unplug_from_clients(node)
+    }
+
+    /// The same for its clients alone.
+    pub(super) fn unplug_from_clients(&mut self, node: usize) -> Result<()> {
+        let port = SilentPort::hold(self.network.listening(CLIENTS, node))?;
+        self.nodes[node].silent_ports.push(port);
         Ok(())
     }
 
@@ -218,7 +227,7 @@ impl Nodes {
             self.signal(node, Signal::CONT)?;
         }
         if self.nodes[node].process.is_none() {
-            self.nodes[node].silence = None;
+            self.nodes[node].silent_ports.clear();
             self.nodes[node].process = Some(self.command(node)?.spawn()?);
             self.nodes[node].starts += 1;
         }

@@ -39,6 +39,7 @@ pub(super) const UPHEAVALS: &[(&str, Episode)] = &[
 fn lose_machine(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.kill_or_reboot(node)?;
+    it.nodes.unplug_from_clients(node)?;
     it.await_move();
     it.harass(Some(node))?;
     it.await_emptied(node, "a repair");

@@ -253,8 +253,7 @@ impl LocalCluster {
     /// The same, with more arguments for this one run.
     pub fn restart_with(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
         self.launch(node, arguments)?;
-        let url = self.nodes[node].url.split_once("//");
-        let (_, address) = url.context("a node's URL has no scheme")?;
+        let address = self.client_address(node)?;
         let connect = || TcpStream::connect(address).ok().map(drop);
         wait_for("the node to listen", PROCESS_TIMEOUT, connect)
     }
@@ -316,6 +315,18 @@ impl LocalCluster {
             dialled: dialled.collect::<Result<_>>()?,
         };
         self.firewall.cut(&ports, cut)
+    }
+
+    /// Drops the packets between these nodes and their clients, in place of any earlier cut.
+    pub fn cut_clients(&self, nodes: impl Iterator<Item = usize>) -> Result<()> {
+        let ports = nodes.map(|node| port(&self.nodes[node].url));
+        (self.firewall).cut_clients(&ports.collect::<Result<Vec<_>>>()?)
+    }
+
+    /// Where a node listens for clients.
+    pub fn client_address(&self, node: usize) -> Result<&str> {
+        let url = self.nodes[node].url.split_once("//");
+        Ok(url.context("a node's URL has no scheme")?.1)
     }
 
     /// Ends a cut.

@@ -93,11 +93,20 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     let zone = || (leader % zones..NODES).step_by(zones);
 
     eprintln!("Losing a zone");
+    // Without a firewall, the players who are on those nodes hear their sockets close.
+    let can_cut = nodes.can_cut();
+    if can_cut {
+        nodes.cut_clients(zone())?;
+    }
     zone().try_for_each(|it| nodes.pause(it))?;
     zone().try_for_each(|it| nodes.kill(it).and_then(|()| nodes.erase_mark(it)))?;
     // This machine's kernel would otherwise answer for them, as if only their processes had died.
-    let silence = |it| SilentPort::hold(nodes.peer_address(it).parse()?);
-    let silent_ports: Vec<_> = zone().map(silence).collect::<Result<_>>()?;
+    let mut silent_ports = Vec::new();
+    for node in zone() {
+        for address in [nodes.peer_address(node), nodes.client_address(node)?] {
+            silent_ports.push(SilentPort::hold(address.parse()?)?);
+        }
+    }
     sleep_until(times.faults.start + REBOOT_AFTER);
     eprintln!("Rebooting another node");
     let rebooted = (leader + 1) % NODES;
@@ -107,5 +116,8 @@ fn inflict_faults(nodes: &mut LocalCluster, times: &Timetable) -> Result<()> {
     sleep_until(times.zone_returns);
     eprintln!("The zone returns");
     drop(silent_ports);
+    if can_cut {
+        nodes.heal()?;
+    }
     zone().try_for_each(|it| nodes.restart(it))
 }
