@@ -18,13 +18,13 @@ namespace Reprise
             Nodes = nodes;
         }
 
-        public string World { get; }
-        public IReadOnlyList<string> Nodes { get; }
+        public string World { get; private set; }
+        public IReadOnlyList<string> Nodes { get; private set; }
 
         /// <summary>A player's token, or an administrator's. If it is null or empty, the client is a new guest.</summary>
         public string Token { get; set; }
 
-        /// <summary>Gives a fresh token when the one in use is refused. If it throws, it is called again.</summary>
+        /// <summary>Gives a fresh token when the one in use is refused. If it throws or takes ten seconds, it is called again.</summary>
         public Func<Task<string>> RefreshToken { get; set; }
 
         /// <summary>Whether to use the other nodes that these name, too.</summary>
@@ -58,5 +58,14 @@ namespace Reprise
 
         /// <summary>Opens a WebSocket. Replace it where .NET's is missing, as in a web build.</summary>
         public Func<Uri, ISocket> OpenSocket { get; set; } = url => new BackgroundSocket(url);
+
+        /// <summary>The same options for another world.</summary>
+        internal Options For(string world, string[] nodes)
+        {
+            var copy = (Options)MemberwiseClone();
+            copy.World = world;
+            copy.Nodes = nodes;
+            return copy;
+        }
     }
 }

@@ -6,7 +6,9 @@ mod calls;
 mod conversions;
 mod failover;
 mod mischief;
+mod older_nodes;
 mod recorder;
+mod silent_nodes;
 mod stage;
 mod views;
 

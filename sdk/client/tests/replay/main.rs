@@ -9,9 +9,13 @@ mod calls;
 mod failover;
 #[path = "../core/mischief.rs"]
 mod mischief;
+#[path = "../core/older_nodes.rs"]
+mod older_nodes;
 #[path = "../core/recorder.rs"]
 mod recorder;
 mod replayer;
+#[path = "../core/silent_nodes.rs"]
+mod silent_nodes;
 #[path = "../core/stage.rs"]
 mod stage;
 mod trace;

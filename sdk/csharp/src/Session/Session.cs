@@ -26,8 +26,8 @@ namespace Reprise
         private readonly Search search;
         /// <summary>The one on which the client last said hello, unless it has left that.</summary>
         private Link link;
-        /// <summary>How many there have been.</summary>
-        private int links;
+        /// <summary>How many links have had a hello. Each one's number among those is its attachment to the session.</summary>
+        private int hellos;
         private double pumpedAt;
         /// <summary>When to stop looking for the first welcome.</summary>
         private double giveUpAt = Limits.ConnectTimeout;
@@ -40,6 +40,8 @@ namespace Reprise
         private double? lastRoundBegan;
         /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
         private Schema schema;
+        /// <summary>Whether the last node to accept a view spoke minor version 3.</summary>
+        private bool hasNewerView;
         /// <summary>Why the client has stopped for good, if it has.</summary>
         private RepriseException ended;
         /// <summary>Why the last link was left.</summary>
@@ -106,7 +108,7 @@ namespace Reprise
             if (link?.Phase == Phase.Welcomed) link.Socket.Send(Encode.Goodbye);
             ended = reason ?? new RepriseException(ErrorCode.SessionExpired, "the client was closed");
             DropLink();
-            search.CloseAll();
+            search.Stop();
             GiveUpAll();
             Closed(reason);
         }
@@ -150,6 +152,7 @@ namespace Reprise
             {
                 attempt.Phase = Phase.Open;
                 attempt.OpenedAt = Now;
+                nodes.Reached(attempt.Node);
             }
             if (state == SocketState.Open && link == null)
             {
@@ -171,20 +174,21 @@ namespace Reprise
         {
             lastFailure = reason.Message;
             if (reason.Code != ErrorCode.Overloaded || link != null) return;
-            var next = search.NextNode(null);
-            var retryIn = next == null ? 0 : Math.Max(nodes.RestsUntil(next) - Now, 0);
+            var sockets = search.SocketsBeside(null);
+            var next = nodes.Next(sockets);
+            var retryIn = next == null ? 0 : Math.Max(nodes.Due(next, sockets) - Now, 0);
             if (Waiting(reason, retryIn)) giveUpAt = Now + retryIn + Limits.ConnectTimeout;
         }
 
-        /// <summary>Gives up every other socket for this one, and says hello on it.</summary>
+        /// <summary>Gives up the link for this socket, and says hello on it.</summary>
         private void MoveTo(Link attempt)
         {
             var isInvited = search.IsInvited(attempt);
-            search.Take(attempt, Now);
             if (link != null && !search.HasReasonToMove(link, attempt)) watch.BeMorePatient(Now);
-            search.CloseAll();
+            search.Take(attempt, Now);
+            var failure = search.HeldSince(link).HasValue ? Failure.Refused : Failure.Silent;
             if (link != null && isInvited) Leave(Unavailable($"moving to {attempt.Node.Url}, which has more room"), Failure.None);
-            else if (link?.CutOffAt != null) Leave(Unavailable($"{link.Node.Url} is cut off from the world"), Failure.Silent);
+            else if (link?.CutOffAt != null) Leave(Unavailable($"{link.Node.Url} is cut off from the world"), failure);
             else if (link != null) Leave(Unavailable($"{link.Node.Url} went silent"), Failure.Silent);
 
             link = attempt;
@@ -192,7 +196,7 @@ namespace Reprise
             link.BytesReceived = link.Socket.BytesReceived;
             Clock.LinkBegan();
             watch.Restart(link.OpenedAt - link.DialledAt, Now);
-            link.Socket.Send(Encode.Hello(Token, nonce, number, link.Number));
+            link.Socket.Send(Encode.Hello(Token, nonce, number, ++hellos));
             UseMinor3();
         }
 
@@ -267,6 +271,7 @@ namespace Reprise
             }
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
+            if (link.Speaks == null) Clock.ForgetUpdateTime();
             nodes.Welcomed(link.Node, welcome.Nodes);
             if (number == null) Calls.SessionBegan();
             if (number == null) Clock.SessionBegan();
@@ -276,6 +281,7 @@ namespace Reprise
             renewal.Welcomed();
             Token = welcome.Token ?? Token;
             if (options.Discover) nodes.Learn(welcome.Nodes);
+            search.CloseAll();
             Connected(link.Node.Url);
         }
 
@@ -285,6 +291,10 @@ namespace Reprise
         /// </summary>
         private void Subscribed(long request, Result<Swap> result)
         {
+            if (result.Error == null) hasNewerView = link.Speaks != null;
+            // An older node may not know a query that a newer one has accepted, so its refusal is not the last word.
+            else if (hasNewerView && link.Speaks == null && !View.IsLive && result.Error.Code == ErrorCode.BadQuery)
+                result.Error = new RepriseException(ErrorCode.Unavailable, $"this node may be too old for the view: {result.Error.Message}", Limits.OlderNodePause);
             View.Subscribed(request, result, Now);
             // A query that is refused for good says nothing of the node's room.
             if (!View.IsLive && result.Error?.IsTransient == false) return;
@@ -358,7 +368,7 @@ namespace Reprise
             Token = renewal.Poll(Now) ?? Token;
             if (renewal.IsAwaited)
             {
-                search.CloseAll();
+                search.Stop();
             }
             else if (Identity == null && link == null && Now >= giveUpAt)
             {
@@ -392,7 +402,6 @@ namespace Reprise
         private Link Open(Node node) => new Link
         {
             Node = node,
-            Number = ++links,
             DialledAt = Now,
             Socket = options.OpenSocket(node.SocketUrl(options.World)),
         };

@@ -6,6 +6,7 @@ import { Clock } from "../clock.js";
 import { malformed, RepriseError } from "../errors.js";
 import {
   MAX_EARLY_BYTES,
+  OLDER_NODE_PAUSE_MS,
   REFUSED_BEFORE_LOSING_MS,
   REFUSED_BEFORE_MOVING_MS,
   WORLD_AWAITED_MS,
@@ -18,6 +19,7 @@ import {
   encode,
   type NodeMessage,
   readMessage,
+  type Swap,
   type Welcome,
 } from "../wire/messages.js";
 import { changesAReducer, type Schema } from "../wire/schema.js";
@@ -37,7 +39,7 @@ export interface Options {
   world: string;
   /** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
   token?: string | null | undefined;
-  /** Gives a fresh token when the one in use is refused. If it throws, it is called again. */
+  /** Gives a fresh token when the one in use is refused. If it throws or takes ten seconds, it is called again. */
   refreshToken?: (() => string | Promise<string>) | undefined;
   /** Whether to use the other nodes that these name, too. It does unless told not to. */
   discover?: boolean;
@@ -86,13 +88,15 @@ export class Session {
   readonly #renewal = new Renewal();
   /** The one on which the client last said hello, unless it has left that. */
   #link: Link | undefined;
-  /** How many there have been. */
-  #links = 0;
+  /** How many links have had a hello. Each one's number among those is its attachment to the session. */
+  #hellos = 0;
   #claim = newClaim();
   /** When a node first denied the world or the token, if none has welcomed the client since. */
   #shutOutSince: number | undefined;
   /** When it was first ready to believe them. */
   #lastRoundBegan: number | undefined;
+  /** Whether the last node to accept a view spoke minor version 3. */
+  #hasNewerView = false;
   /** Why the client has stopped for good, if it has. */
   #ended: RepriseError | undefined;
   #alarm: ReturnType<typeof setTimeout> | undefined;
@@ -133,9 +137,9 @@ export class Session {
       this.#link.send([...calls, encode.goodbye()]);
     }
     this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
-    this.#renewal.isAwaited = false;
+    this.#renewal.stop();
     this.#dropLink();
-    this.#search.closeAll();
+    this.#search.stop();
     this.wake();
     this.closed.emit(reason);
   }
@@ -201,16 +205,17 @@ export class Session {
   }
 
   #tendAttempts(now: number): void {
-    if (this.#ended || this.#renewal.isAwaited) return this.#search.closeAll();
+    if (this.#ended || this.#renewal.isAwaited) return this.#search.stop();
     const attempt = this.#search.tend(this.#link, now);
     if (attempt) this.#moveTo(attempt, now);
   }
 
   #open(node: Node): Link {
     const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
-    const link: Link = new Link(node, ++this.#links, connect, {
+    const link: Link = new Link(node, connect, {
       opened: () => {
         [link.phase, link.openedAt] = ["open", performance.now()];
+        this.#nodes.reached(node);
         if (!this.#link) this.#moveTo(link, link.openedAt);
         this.wake();
       },
@@ -230,17 +235,17 @@ export class Session {
     return link;
   }
 
-  /** Gives up every other socket for this one, and says hello on it. */
+  /** Gives up the link for this socket, and says hello on it. */
   #moveTo(attempt: Link, now: number): void {
     const [link, isInvited] = [this.#link, this.#search.isInvited(attempt)];
-    this.#search.take(attempt, now);
     if (link && !this.#search.hasReasonToMove(link, attempt)) this.#watch.beMorePatient(now);
-    this.#search.closeAll();
+    this.#search.take(attempt, now);
     if (link && isInvited) {
       this.#leave(unavailable(`moving to ${attempt.node.url}, which has more room`), "none");
     } else if (link) {
       const trouble = link.cutOffAt === Infinity ? "went silent" : "is cut off from the world";
-      this.#leave(unavailable(`${link.node.url} ${trouble}`), "silent");
+      const reason = unavailable(`${link.node.url} ${trouble}`);
+      this.#leave(reason, this.#search.heldSince(link) === undefined ? "silent" : reason);
     }
     // The game may have closed the client on hearing of that.
     if (this.#ended) return attempt.close();
@@ -248,7 +253,7 @@ export class Session {
     [this.#link, attempt.phase] = [attempt, "greeted"];
     this.#watch.restart(attempt.openedAt - attempt.dialledAt, now);
     this.clock.linkBegan();
-    attempt.send([encode.hello(this.token, this.#claim, attempt.number)]);
+    attempt.send([encode.hello(this.token, this.#claim, ++this.#hellos)]);
     this.#useMinor3(attempt);
   }
 
@@ -298,9 +303,7 @@ export class Session {
       case "reply":
         return this.calls.answered(message.sequence, message.answer, now);
       case "subscribed":
-        this.view.subscribed(message.request, message.result, now);
-        if (message.result instanceof RepriseError) this.#mindRefusal(message.result, now);
-        return;
+        return this.#subscribed(link, message.request, message.result, now);
       case "sampled":
         return this.view.sampled(message.query, message.position, message.pieces);
       case "spoilt":
@@ -338,6 +341,20 @@ export class Session {
     }
   }
 
+  /** An older node may not know a query that a newer one has accepted, so its refusal is not the last word. */
+  #subscribed(link: Link, request: number, answer: Swap | RepriseError, now: number): void {
+    const isNewer = link.nodeId !== undefined;
+    let result = answer;
+    if (!(answer instanceof RepriseError)) {
+      this.#hasNewerView = isNewer;
+    } else if (this.#hasNewerView && !isNewer && !this.view.isLive && answer.code === "bad_query") {
+      const message = `this node may be too old for the view: ${answer.message}`;
+      result = new RepriseError("unavailable", message, OLDER_NODE_PAUSE_MS);
+    }
+    this.view.subscribed(request, result, now);
+    if (result instanceof RepriseError) this.#mindRefusal(result, now);
+  }
+
   /**
    * A view that cannot be restored must not keep the game waiting without a word, nor keep rows that
    * are overdue to be replaced.
@@ -370,6 +387,8 @@ export class Session {
     if (this.view.hasResumedInVain(welcome.schema)) return void this.#dropLink();
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
+    // An older node sends no times.
+    if (link.nodeId === undefined) this.clock.updatedAt = undefined;
     this.#nodes.welcomed(link.node, welcome.nodes);
     if ("nonce" in this.#claim) for (const part of [this.calls, this.clock]) part.sessionBegan();
     this.#claim = { session: welcome.session };
@@ -378,6 +397,7 @@ export class Session {
     this.#renewal.welcomed();
     this.token = welcome.token ?? this.token;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
+    this.#search.closeAll();
     this.connected.emit(link.node.url);
   }
 
@@ -393,7 +413,7 @@ export class Session {
       // One node may not have heard of a world that the others serve.
       this.#believe(error, false, now);
     } else if (error.code === "unauthenticated" && refreshToken && this.#renewal.refused()) {
-      void this.#renewal.ask(refreshToken, (token) => {
+      this.#renewal.ask(refreshToken, (token) => {
         this.token = token || this.token;
         this.wake();
       });
