@@ -25,6 +25,8 @@ pub enum OutsideRequest {
     Describe,
     /// `{"position", "value": null}`. A secret in it has yet to be sealed.
     Order(Order),
+    /// The same for a secret that a restore brings, by its name.
+    SealedSecret(String, reprise_types::Bytes),
     /// A provider's request for the reducer of this name. It needs a signature, and no token.
     Webhook(String, Payload),
 }

@@ -1,5 +1,6 @@
 //! What the actors of one process share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -37,6 +38,8 @@ pub struct Process {
     pub changes: Tally,
     /// Whether its worlds have nearly all the memory that they may. They then keep nothing that only saves time.
     pub is_short_of_memory: AtomicBool,
+    /// The room for rows that this node and each of its peers last had left.
+    pub free_bytes: Mutex<BTreeMap<NodeId, u64>>,
     pub addresses: Addresses,
     /// Held by the executor that is writing the parts of an import. A node has the memory for only one.
     pub importing: Mutex<()>,

@@ -125,6 +125,10 @@ pub enum RequestKind {
 pub enum RestoreRequest {
     /// `{"generation", "pending": [{"name", "from", "nonce", "position"}], "ledger"}`, for the lines that the token is for.
     Ledger,
+    /// `{"allowance"}`: what the caller's restores are held to.
+    Allowance,
+    /// `{}`, if the nodes have room for some worlds. Nothing is set aside.
+    Room(reprise_directory::RoomRequest),
     /// Keeps one part of a record. `{}`.
     Stage {
         restore: u64,
@@ -317,7 +321,9 @@ impl RequestKind {
             Self::Outside { request, .. } => match request {
                 crate::OutsideRequest::Webhook(..) => return None,
                 crate::OutsideRequest::Describe => Need::Inspect,
-                crate::OutsideRequest::Order(_) => Need::Manage,
+                crate::OutsideRequest::Order(_) | crate::OutsideRequest::SealedSecret(..) => {
+                    Need::Manage
+                }
             },
             Self::Permit(need) => *need,
             Self::Sql { .. } | Self::Outline { .. } | Self::Status | Self::Schema => Need::Look,

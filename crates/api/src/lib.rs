@@ -62,6 +62,7 @@ use self::steps::Stepped;
 use crate::limits::{MAX_PENDING_REQUESTS, publish_timeout};
 
 pub use self::host::{Host, Route};
+pub use self::publish::check_restored_module;
 
 /// A request that has changed nothing gives up this many times sooner on a copy that is not serving.
 const UNSERVED_TIMEOUT_DIVISOR: u32 = 5;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use reprise_actor::{Done, Effect, Process, Publication, RequestKind, Ticket, Until};
+use reprise_actor::{Done, Effect, Publication, RequestKind, Ticket, Until};
+use reprise_directory::Grant;
 use reprise_query::Catalog;
-use reprise_sandbox::{LoadError, METERING_VERSION, Module};
+use reprise_sandbox::{LoadError, METERING_VERSION, Module, Runtime};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::upgrade::{NameChanges, Plan, Stage, Standing, is_destructive, review};
@@ -30,7 +31,7 @@ impl Api<'_> {
         pending.offered = Some(module);
         self.effects
             .push(Effect::compile_job(pending.caller, move || {
-                let checked = check_module(&process, &offered.upgrade()?, is_publish);
+                let checked = check_module(&process.runtime, &offered.upgrade()?, is_publish);
                 Some(ticket.done(WorldId::DIRECTORY, Done::Compiled(checked)))
             }));
         Step::Wait(Wait::Result)
@@ -42,24 +43,14 @@ impl Api<'_> {
         pending: &PendingRequest,
         ceiling_us: Option<u32>,
     ) -> Result<(), Error> {
-        self.check_ceiling(pending, ceiling_us)?;
-        self.check_declared_memory(pending)?;
-        let live = self.directory.revision();
-        let Some(module) = pending
-            .compiled
-            .as_ref()
-            .filter(|_| live < Revision::NEWEST)
-        else {
-            return Ok(());
-        };
-        let needed = (module.revision()).max(Catalog::new(module.schema().clone())?.revision());
-        if needed > live {
-            return Err(ErrorCode::Unavailable.because(format!(
-                "the module needs revision {needed}, and the cluster is at {live}; it rises once \
-                 every node runs a new enough binary, without --max-revision"
-            )));
-        }
-        Ok(())
+        let module = pending.compiled.as_ref().expect("it is compiled first");
+        let grant = self.grant_behind(pending)?;
+        check_allowed(
+            module,
+            ceiling_us,
+            grant.as_ref(),
+            self.directory.revision(),
+        )
     }
 
     pub(crate) fn publish(
@@ -279,13 +270,46 @@ fn live_since(position: Position) -> Step {
     Step::Respond(json!({"position": position, "value": null}))
 }
 
-fn check_module(process: &Process, module: &[u8], is_publish: bool) -> Result<Arc<Module>, Error> {
+/// The checks that a node makes of the first step of a restore, for a caller with this grant.
+pub fn check_restored_module(
+    runtime: &Runtime,
+    (module, ceiling_us): (&[u8], u32),
+    grant: Option<&Grant>,
+    live: Revision,
+) -> Result<(), Error> {
+    let module = check_module(runtime, module, false)?;
+    check_allowed(&module, Some(ceiling_us), grant, live)
+}
+
+fn check_allowed(
+    module: &Module,
+    ceiling_us: Option<u32>,
+    grant: Option<&Grant>,
+    live: Revision,
+) -> Result<(), Error> {
+    if let Some(grant) = grant {
+        crate::quotas::check_granted(grant, module, ceiling_us)?;
+    }
+    if live >= Revision::NEWEST {
+        return Ok(());
+    }
+    let needed = (module.revision()).max(Catalog::new(module.schema().clone())?.revision());
+    if needed > live {
+        return Err(ErrorCode::Unavailable.because(format!(
+            "the module needs revision {needed}, and the cluster is at {live}; it rises once \
+             every node runs a new enough binary, without --max-revision"
+        )));
+    }
+    Ok(())
+}
+
+fn check_module(runtime: &Runtime, module: &[u8], is_publish: bool) -> Result<Arc<Module>, Error> {
     if module.len() > MAX_MODULE_BYTES {
         return Err(
             ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
         );
     }
-    let module = process.runtime.admit(module).map_err(|error| match error {
+    let module = runtime.admit(module).map_err(|error| match error {
         LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
         LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
     })?;

@@ -6,6 +6,7 @@
 use reprise_actor::{RequestKind, Ticket};
 use reprise_auth::revoked;
 use reprise_directory::{self as directory, Grant};
+use reprise_sandbox::Module;
 use reprise_types::input::{Action, Input, Restoration};
 use reprise_types::{Error, ErrorCode, Identity, Type, WorldId};
 
@@ -15,43 +16,31 @@ use crate::{PendingRequest, Wait};
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
 
+/// Fails if a module, or the ceiling that is asked for, is over a token's ceiling. Nor may the module declare more
+/// memory than the token's worlds may have for their rows.
+pub(crate) fn check_granted(
+    grant: &Grant,
+    module: &Module,
+    asked_us: Option<u32>,
+) -> Result<(), Error> {
+    let (ceiling_us, reducers) = (grant.ceiling_us, module.schema().reducers.iter());
+    let wanted = reducers.map(|it| it.budget_us).chain([asked_us]).flatten();
+    if let Some(wanted_us) = wanted.max().filter(|&wanted_us| wanted_us > ceiling_us) {
+        return Err(ErrorCode::Forbidden.because(format!(
+            "this token's ceiling is {ceiling_us} µs, and that needs {wanted_us}; lower the \
+             budget, or ask for a token with a higher `--ceiling-us`"
+        )));
+    }
+    match module.declared_memory_bytes().zip(grant.quota_bytes) {
+        Some((declared, quota)) if declared as u64 > quota => Err(ErrorCode::Forbidden.because(format!(
+            "this token's quota is {quota} bytes, and the module declares {declared} of memory; lower \
+             `memory_mib`, or ask for a token with a larger quota"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 impl Api<'_> {
-    /// Fails if the compiled module, or the ceiling that is asked for, is over the caller's ceiling.
-    pub(crate) fn check_ceiling(
-        &self,
-        pending: &PendingRequest,
-        asked_us: Option<u32>,
-    ) -> Result<(), Error> {
-        let Some(Grant { ceiling_us, .. }) = self.grant_behind(pending)? else {
-            return Ok(());
-        };
-        let reducers = pending.compiled.iter().flat_map(|it| &it.schema().reducers);
-        let wanted = reducers.map(|it| it.budget_us).chain([asked_us]).flatten();
-        match wanted.max().filter(|&wanted_us| wanted_us > ceiling_us) {
-            None => Ok(()),
-            Some(wanted_us) => Err(ErrorCode::Forbidden.because(format!(
-                "this token's ceiling is {ceiling_us} µs, and that needs {wanted_us}; lower the \
-                 budget, or ask for a token with a higher `--ceiling-us`"
-            ))),
-        }
-    }
-
-    /// A token's module may declare no more memory than the token's worlds may have for their rows.
-    pub(crate) fn check_declared_memory(&self, pending: &PendingRequest) -> Result<(), Error> {
-        let declared = pending
-            .compiled
-            .as_ref()
-            .and_then(|it| it.declared_memory_bytes());
-        let quota = self.grant_behind(pending)?.and_then(|it| it.quota_bytes);
-        match declared.zip(quota) {
-            Some((declared, quota)) if declared as u64 > quota => Err(ErrorCode::Forbidden.because(format!(
-                "this token's quota is {quota} bytes, and the module declares {declared} of memory; lower \
-                 `memory_mib`, or ask for a token with a larger quota"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
     /// The step that tells a world with no module its quota, if it needs telling.
     pub(crate) fn impose_quota(
         &mut self,
@@ -113,7 +102,7 @@ impl Api<'_> {
     }
 
     /// The cluster's owner has no grant, and needs none.
-    fn grant_behind(&self, pending: &PendingRequest) -> Result<Option<Grant>, Error> {
+    pub(crate) fn grant_behind(&self, pending: &PendingRequest) -> Result<Option<Grant>, Error> {
         let grant =
             |_| directory::grant_to(self.directory.tables(), pending.caller).ok_or_else(revoked);
         pending.caller.administrator_number().map(grant).transpose()

@@ -3,7 +3,9 @@
 //! Each brings this node's directory up to date first. The directory's own rules decide whether a record may be written.
 
 use reprise_actor::{Archived, RestoreRequest, Ticket, ToReplicator};
-use reprise_directory::{self as directory, Filling, Ledger, PendingName, Place};
+use reprise_directory::{
+    self as directory, Allowance, Filling, Ledger, PendingName, Place, RoomRequest,
+};
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{
     Error, ErrorCode, Features, FoundingId, Position, Type, WorldId, WorldNonce, wire,
@@ -40,6 +42,12 @@ impl Api<'_> {
         if !self.knows_the_fleet(pending) {
             return Ok(self.await_fleet(ticket, pending));
         }
+        // A copy needs no record, so these two are answered at any revision.
+        match request {
+            RestoreRequest::Allowance => return Ok(self.describe_allowance(pending)),
+            RestoreRequest::Room(request) => return self.check_room(pending, request),
+            _ => {}
+        }
         let cluster = self.check_records_restores()?;
         if let Wait::Archive(wait) = &pending.wait {
             return self.await_archive(ticket, pending, wait.clone());
@@ -56,6 +64,7 @@ impl Api<'_> {
             RestoreRequest::Ledger => {
                 return Ok(Step::Respond(self.describe_ledger(pending, cluster)));
             }
+            RestoreRequest::Allowance | RestoreRequest::Room(_) => unreachable!("it is answered"),
             RestoreRequest::Commit { .. } => {
                 return Ok(Step::Respond(
                     json!({"generation": directory::generation(tables)}),
@@ -121,6 +130,8 @@ impl Api<'_> {
         let (tables, caller) = (self.directory.tables(), pending.caller);
         let change = match *request {
             RestoreRequest::Ledger
+            | RestoreRequest::Allowance
+            | RestoreRequest::Room(_)
             | RestoreRequest::AwaitArchive
             | RestoreRequest::AwaitWorldArchive(_) => return Ok(None),
             RestoreRequest::Stage {
@@ -170,15 +181,60 @@ impl Api<'_> {
             cluster: self.check_records_restores()?,
             caller: pending.caller,
             bytes: bytes.min(quota),
-            lost_disks: self
-                .process
-                .lost_disks
-                .all()
-                .iter()
-                .map(|it| it.0)
-                .collect(),
+            lost_disks: self.lost_disks(),
             is_forced,
         }))
+    }
+
+    fn lost_disks(&self) -> Vec<u64> {
+        Vec::from_iter(self.process.lost_disks.all().iter().map(|it| it.0))
+    }
+
+    fn describe_allowance(&self, pending: &PendingRequest) -> Step {
+        let (tables, revision) = (self.directory.tables(), self.directory.revision());
+        let quota_bytes = self.process.config.tuning.quota_bytes;
+        let allowance = Allowance::of(tables, pending.caller, revision, quota_bytes);
+        Step::Respond(json!({"allowance": hex::encode(wire::encode(&allowance))}))
+    }
+
+    fn check_room(&mut self, pending: &PendingRequest, request: &RoomRequest) -> Stepped {
+        let status = self.host.route(WorldId::DIRECTORY).status();
+        let (primary, config) = (status.and_then(|it| it.primary), &self.process.config);
+        let tables = self.directory.tables();
+        if let Some(grant) = self.grant_behind(pending)? {
+            let mut leaving =
+                (request.leaving.iter()).filter_map(|it| directory::world(tables, it.0));
+            if !grant.may_write {
+                return Err(reprise_auth::only_reads());
+            } else if leaving.any(|it| !directory::covers(&grant.worlds, &it.name))
+                || request.arriving.len() > grant.max_worlds as usize
+            {
+                return Err(ErrorCode::Forbidden.because(directory::NOT_COVERED));
+            }
+        }
+
+        let free_bytes = (self.process.free_bytes.lock()).expect("it is only assigned");
+        let free_bytes = free_bytes.clone();
+        // In a large fleet only the directory's primary hears from every node.
+        let is_unheard = |it: directory::NodeRow| {
+            it.duty == directory::Duty::Votes
+                && it.sighting.is_up
+                && !free_bytes.contains_key(&it.id)
+        };
+        if directory::nodes(tables).any(is_unheard)
+            && let Some(primary) = primary.filter(|it| *it != config.node)
+            && let Some(member) = self.directory.member(primary, config)
+        {
+            return Ok(Step::Redirect(member.url));
+        }
+        (request.check(
+            tables,
+            free_bytes,
+            &self.lost_disks(),
+            self.directory.revision(),
+        ))
+        .map_err(|it| ErrorCode::TooLarge.because(it))?;
+        Ok(Step::Respond(json!({})))
     }
 
     /// Whether a filling has created the world, which has yet to be given its state.

@@ -557,7 +557,7 @@ fn needs_no_module(kind: &RequestKind) -> bool {
         RequestKind::Publish(_)
             | RequestKind::Restore { .. }
             | RequestKind::Outside {
-                request: OutsideRequest::Order(_),
+                request: OutsideRequest::Order(_) | OutsideRequest::SealedSecret(..),
                 ..
             }
     )

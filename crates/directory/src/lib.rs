@@ -52,13 +52,14 @@ pub use self::overheads::{CRAMMED, WORLDS_MEMORY_PERCENT, is_overhead_news, unwe
 pub use self::placer::{world_awaiting, worlds_sharing_a_zone};
 pub use self::plan::{Headway, Observed, Plan, Survey, move_budget, move_cost};
 pub use self::restores::{
-    EndedMatch, Expiry, Extent, Fence, Filling, Heard, KeptReceipts, Ledger, Life, Line,
-    NOT_COVERED, PENDING, PendingName, Place, Receiver, Record, Removal, ReplacedCluster,
-    SUPERSEDED, Span, StagedPart, Summary, Terms, WholeCut, cluster_of, commit_record,
-    delete_pending, delete_world_leaving, ended_matches, expire_matches, expiry_of, fence,
-    fence_of, fences, fill, generation, has_ended_matches, heard_by_deleted, heard_of, is_pending,
-    kept_receipts, lapse_fences, last_forced_deletion, lift_fences, note_filed, pending,
-    pending_names, receipts_of, receiver, record_calls, renew_fences, source_of, stage_part,
+    Allowance, Arrival, EndedMatch, Expiry, Extent, Fence, Filling, Heard, KeptReceipts, Ledger,
+    Life, Line, NOT_COVERED, PENDING, PendingName, Place, Receiver, Record, Removal,
+    ReplacedCluster, RoomRequest, SUPERSEDED, Span, StagedPart, Summary, Terms, WholeCut,
+    cluster_of, commit_record, delete_pending, delete_world_leaving, ended_matches, expire_matches,
+    expiry_of, fence, fence_of, fences, fill, generation, has_ended_matches, heard_by_deleted,
+    heard_of, is_pending, kept_receipts, lapse_fences, last_forced_deletion, lift_fences,
+    note_filed, pending, pending_names, receipts_of, receiver, record_calls, renew_fences,
+    source_of, stage_part,
 };
 pub use self::rows::*;
 pub use self::rules::{Context, run};

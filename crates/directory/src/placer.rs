@@ -207,7 +207,7 @@ impl Placer {
         placer
     }
 
-    fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
+    pub(super) fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
         for node in &placement.goal {
             if let Some(site) = self.nodes.get_mut(node) {
                 change(&mut site.burden, placement);

@@ -8,6 +8,7 @@ use reprise_types::budget::DEFAULT_BUDGET_US;
 use reprise_types::input::Invocation;
 use reprise_types::limits::MAX_NAME_BYTES;
 use reprise_types::{Data, Features, Identity, Revision};
+use serde::{Deserialize, Serialize};
 
 use super::rules::{Refusal, check_name};
 use super::schema::{BY_NAME, INHERITED_BITS, QUOTAS, Rule, TOKENS};
@@ -19,7 +20,7 @@ use reprise_types::budget::MAX_CEILING_US;
 const REDUCER_MARK: char = ':';
 
 /// What one token allows.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// For people.
     pub name: String,
@@ -126,6 +127,18 @@ pub(super) fn keep_quota(
         store.insert(QUOTAS, &(world, bytes).to_packed())?;
     }
     Ok(())
+}
+
+/// The same for a quota that a restore brings. One that the name has already stands.
+pub(super) fn keep_first_quota(
+    store: &mut Store,
+    world: &str,
+    bytes: Option<u64>,
+) -> Result<(), Refusal> {
+    match bytes.is_some() && quota(store.tables(), world).is_none() {
+        true => keep_quota(store, (world.to_owned(), bytes)),
+        false => Ok(()),
+    }
 }
 
 /// Worlds are counted whoever made them, so no record of that is needed, and a new token for the

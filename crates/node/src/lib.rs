@@ -97,6 +97,7 @@ impl Node {
         let process = Arc::new(Process {
             unsent: MemoryPool::new(unsent_pool(config.machine.memory_bytes)),
             is_short_of_memory: false.into(),
+            free_bytes: Default::default(),
             frozen: MemoryPool::new(frozen_pool(config.machine.memory_bytes)),
             addresses: reprise_actor::Addresses::default(),
             importing: Default::default(),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub(crate) use reprise_types::limits::WORLD_BYTES_PER_FREE_BYTE;
+
 /// Inputs that wait for their log entry. More are dropped, and their gateways repeat them.
 pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
 /// An input that has no payer, and is larger than this, waits for room in the primary's log...
@@ -261,8 +263,6 @@ pub(crate) const COPIES_MEASURED_PER_RETRY: usize = 256;
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
-/// A world may grow until it is this many times as large as what is left of that.
-pub(crate) const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
 /// With less left than this, a world that has indexes of visible rows is capped ahead of need. It is what the
 /// largest import may take, with the reserve for those indexes.
 pub(crate) const CAP_AHEAD_FREE_BYTES: u64 = 512 << 20;

@@ -287,6 +287,10 @@ features! {
     /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
     /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
+    /// A token's restore leaves a name the terms that it has as a template or a match.
+    tokens_restores_keep_terms: 9,
+    /// A name has its quota from when a restore reserves it, so that freeing the name sheds none.
+    pending_names_keep_quotas: 9,
     /// The directory's primary passes on the question whether a world has started, and the answer.
     relays_starts: 8,
     /// A new world goes to three nodes that already share worlds, unless that would leave the load uneven.

@@ -66,6 +66,8 @@ pub const MAX_GREETING_BYTES: usize = 16 << 10;
 
 /// A world may grow to this size however full its nodes are.
 pub const LEAST_CAP_BYTES: u64 = 1 << 20;
+/// A world may grow until it is this many times as large as the room that is left on one of its nodes.
+pub const WORLD_BYTES_PER_FREE_BYTE: u64 = 16;
 /// While a world has just this quota, no cap stops the owner's restore of it. A rewind has found the room beforehand.
 pub const UNCAPPED_QUOTA_BYTES: u64 = (1 << 50) + 1;
 

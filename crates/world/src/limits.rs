@@ -265,3 +265,7 @@ pub(crate) const MAX_ANCESTORS: usize = 256;
 pub(crate) const MAX_SCOUTED_LOOKUPS: usize = 4096;
 /// A scout passes over a reducer once this many of its calls in a row have read little.
 pub(crate) const SCOUTED_TRIALS: usize = 3;
+
+/// What a transaction is told if it would take the world past its cap.
+pub const NO_ROOM: &str = "a node that holds this world is nearly full, so the world cannot grow; delete some rows or \
+                           worlds, or add a node";

@@ -31,6 +31,12 @@ impl World {
         (self.game.outside_mut()).prepare_successor(may_be_fork, has_accepted_loss);
     }
 
+    /// Follows that, for a successor whose original may still be live in another cluster. The matches that are made
+    /// from it are then held. Unless it `is_sure` to be a fork, none expires with messages that have yet to be sent.
+    pub fn prepare_for_staging(&mut self, is_sure: bool) {
+        self.game.outside_mut().prepare_for_staging(is_sure);
+    }
+
     /// Has it note which histories its inputs deal with from now on.
     pub fn watch_dealings(&mut self) {
         self.game.dealings = Some(Box::default());

@@ -35,6 +35,11 @@ impl Api<'_> {
         if auth.is_confined() {
             return self.any_voter(Some(world)).map(Step::Redirect);
         }
+        if let OutsideRequest::SealedSecret(name, sealed) = request {
+            let order = Order::Secret(name.clone(), Some(sealed.clone()));
+            self.check_reaches_outside(world)?;
+            return self.propose(world, ticket, pending, Action::Outside(order), Type::UNIT);
+        }
         let OutsideRequest::Order(order) = request else {
             return Ok(self.read(world, ticket, pending, ToExecutor::Outside(ticket)));
         };

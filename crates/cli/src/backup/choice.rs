@@ -1,16 +1,16 @@
 //! Which life a world that is restored by name comes from, and which settings it takes along.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use reprise_archive::{Archive, Timeline};
 use reprise_directory::Ledger;
 use reprise_past::restore::{Facts, LifeId, last_settings_of_line};
 use reprise_past::{Past, Point, last_time};
 use reprise_types::settings::WorldSettings;
-use reprise_types::{FoundingId, Identity, WorldId};
+use reprise_types::{FoundingId, WorldId};
 
-use super::transfer::is_live;
-use crate::access::Access;
-use crate::api::Target;
+use super::settings;
 use crate::past::lives::{self, Lineage};
 use crate::past::{Namesakes, Source};
 
@@ -135,56 +135,25 @@ impl Origin {
         }
     }
 
-    /// A new world is closed if the one that it comes from is, or the one whose name it takes.
-    pub(super) fn testers_for(
-        &self,
-        new: &Target,
-        source: &Source,
-    ) -> Result<Option<Vec<Identity>>> {
-        let own = &self.settings.testers;
-        let old = Target::named(self.life.name.clone(), new.cluster.clone());
-        for world in [new, &old]
-            .into_iter()
-            .filter(|it| !it.cluster.urls.is_empty())
-        {
-            match Access::of(world) {
-                Ok(Access::Open) => {}
-                // A token need not be for the old name, which may be another tenant's in this cluster.
-                Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => {}
-                // A copy that was cut short may have been made, and not yet been given its testers.
-                Ok(Access::Closed(none))
-                    if none.is_empty()
-                        && own.is_some()
-                        && world.world != old.world
-                        && !is_live(world)? => {}
-                closed => return Ok(closed?.testers()),
-            }
+    /// What it brings to a new world of this name.
+    pub(super) fn settings_as(&self, name: &str) -> WorldSettings {
+        match name == self.life.name {
+            true => self.settings.clone(),
+            false => settings::under_another_name(self.settings.clone()),
         }
-        // A folder has said whether that world was closed, and the archive may be what has failed.
-        if own.is_some() || self.archive.is_none() && new.world == old.world {
-            return Ok(own.clone());
-        }
-        let name = &new.world;
-        (self.last_testers(name, source)).with_context(|| {
-            format!("cannot tell whether the last `{name}` was closed; give --open or --closed")
-        })
     }
+}
 
-    /// A name is taken over only once its world has been deleted, and by then only the archive knows of that.
-    fn last_testers(&self, name: &str, source: &Source) -> Result<Option<Vec<Identity>>> {
-        let (lives, own) = (source.lives(name)?, self.timeline());
-        let mut is_any_closed = false;
-        for life in lives.iter().filter(|it| Some(it.life()) != own) {
-            is_any_closed |= life.settings()?.testers.is_some();
+/// The nonce of the first life of a life's line. One that has no row says itself where it came from.
+pub(super) fn line_of(ledger: Option<&Ledger>, facts: &dyn Facts, life: &LifeId) -> Result<u64> {
+    let (mut life, mut seen) = (life.clone(), BTreeSet::new());
+    while seen.insert(life.nonce) {
+        if let Some(row) = ledger.and_then(|it| it.life(life.nonce)) {
+            return Ok(row.line);
         }
-        if !is_any_closed {
-            return Ok(None);
-        }
-        match Lineage::of(name, &lives)?.worlds.last() {
-            Some(last) => Ok(last.present().settings()?.testers),
-            None => Ok(None),
-        }
+        life = facts.parent(&life)?.map_or(life, |it| it.0);
     }
+    Ok(life.nonce)
 }
 
 pub(super) fn id_of(name: &str, life: &Archive) -> LifeId {
@@ -296,7 +265,7 @@ mod tests {
     use reprise_archive::{Deletion, MemoryBucket};
     use reprise_directory::{Life, PendingName};
     use reprise_types::settings::MatchTerms;
-    use reprise_types::{LogIndex, Position, Timestamp};
+    use reprise_types::{Identity, LogIndex, Position, Timestamp};
 
     use super::*;
 

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use reprise_directory::{FENCE_LEASE, Ledger, Life, Place, Record};
+use reprise_directory::{Allowance, FENCE_LEASE, Ledger, Life, Place, Record, RoomRequest};
 use reprise_types::{LogIndex, WorldNonce, wire};
 use serde_json::Value as Json;
 
@@ -29,6 +29,22 @@ pub(super) fn ledger(cluster: &Cluster) -> Result<Ledger> {
         answer => answer?,
     };
     Ok(wire::decode(&hex::decode(plain(&answer["ledger"]))?)?)
+}
+
+/// What the caller's restore will be held to. A node of an earlier release cannot say.
+pub(super) fn allowance(cluster: &Cluster) -> Result<Option<Allowance>> {
+    match cluster.send(&Request::get("restores/allowance")) {
+        Err(refusal) if refusal.is_not_found() => Ok(None),
+        answer => Ok(Some(wire::decode(&hex::decode(plain(
+            &answer?["allowance"],
+        ))?)?)),
+    }
+}
+
+/// Fails unless the nodes have room.
+pub(super) fn check_room(cluster: &Cluster, request: &RoomRequest) -> Result<(), Refusal> {
+    let request = Request::post("restores/allowance/room", wire::encode(request));
+    cluster.send(&request.repeatable()).map(drop)
 }
 
 /// The state that a name is pending for, or that its world was created to be given.
@@ -169,6 +185,14 @@ impl Fences<'_> {
                 "note: a world that is still fenced serves again within {seconds} s: {refusal}"
             );
         }
+    }
+}
+
+/// A match may expire at any moment.
+pub(super) fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.downcast_ref().is_some_and(Refusal::is_not_found) => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

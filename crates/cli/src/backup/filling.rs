@@ -1,48 +1,110 @@
 //! Giving a pending name its world. The record has settled the state and the terms, and messages wait for pending
 //! names, so worlds may be filled in any order, by any number of runs.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use reprise_directory::{Ledger, Place};
-use reprise_past::State;
+use reprise_past::restore::{LifeId, Planned};
+use reprise_past::{Point, State};
+use reprise_types::Position;
 use serde_json::Value as Json;
 
+use super::planning::Decision;
+use super::restore::Restore;
 use super::{directory, transfer};
 use crate::access::Access;
-use crate::api::Target;
+use crate::api::{Request, Target};
 use crate::output::Output;
 
-/// The world that a pending name has been given.
+/// The world that a pending name has been given, or a copy.
 pub(super) struct Filled {
     pub access: Access,
     /// It is null for a world that is made empty.
     pub opened_at: Json,
+    /// Whether it has taken no other world's place.
+    pub is_copy: bool,
 }
 
-/// The `ledger` has the record. `state` is the one at `source`, unless that had no module. `access` takes the place of the record's.
-pub(super) fn fill(
-    ledger: &Ledger,
-    name: &Target,
-    source: Place,
-    state: Option<&mut State>,
-    access: Option<&Access>,
-    output: Output,
-) -> Result<Filled> {
-    let bytes = state.as_deref().map_or(0, transfer::room_for);
-    let (new, created) = directory::create(name, source, bytes, false)?;
-    let mut filled = Filled {
-        access: Access::in_answer(&created),
-        opened_at: Json::Null,
-    };
-    if let Some(access) = access.filter(|it| **it != filled.access) {
-        filled.access = Access::in_answer(&access.give_to(&new)?);
-    }
-    let Some(state) = state else {
-        return Ok(filled);
-    };
+/// How one pending name is filled.
+pub(super) struct Filling<'a> {
+    /// It has the record.
+    pub ledger: &'a Ledger,
+    pub name: &'a Target,
+    pub source: Place,
+    /// It takes the place of the record's.
+    pub access: Option<Access>,
+    /// Whether the world is created even on crammed nodes.
+    pub is_forced: bool,
+    /// How long the nodes are given to free the room of the worlds that have been deleted.
+    pub room_timeout: Duration,
+    /// If the original may still be live in another cluster, whether the new world is sure to be only a fork of it.
+    pub staging: Option<bool>,
+}
 
-    state
-        .world
-        .prepare_successor(directory::has_accepted_loss(ledger, source.life));
-    filled.opened_at = transfer::send_state(state, &new, output)?;
-    Ok(filled)
+impl Filling<'_> {
+    /// `state` is the one at the source.
+    pub(super) fn with_state(&self, state: &mut State, output: Output) -> Result<Filled> {
+        let (new, mut filled) = self.create(transfer::room_for(state))?;
+        let has_accepted_loss = directory::has_accepted_loss(self.ledger, self.source.life);
+        state.world.prepare_successor(has_accepted_loss);
+        (self.staging.iter()).for_each(|&is_sure| state.world.prepare_for_staging(is_sure));
+        filled.opened_at = transfer::send_state(state, &new, self.room_timeout, output)?;
+        Ok(filled)
+    }
+
+    /// For a source that had no module.
+    pub(super) fn with_orders(&self, orders: Vec<Request>) -> Result<Filled> {
+        let (new, filled) = self.create(0)?;
+        (orders.into_iter()).try_for_each(|it| new.send_once(it).map(drop))?;
+        Ok(filled)
+    }
+
+    fn create(&self, bytes: u64) -> Result<(Target, Filled)> {
+        let (new, created) = transfer::awaiting_room(self.room_timeout, || {
+            directory::create(self.name, self.source, bytes, self.is_forced)
+        })?;
+        let mut filled = Filled {
+            access: Access::in_answer(&created),
+            opened_at: Json::Null,
+            is_copy: false,
+        };
+        if let Some(access) = self.access.as_ref().filter(|it| **it != filled.access) {
+            filled.access = Access::in_answer(&access.give_to(&new)?);
+        }
+        Ok((new, filled))
+    }
+}
+
+/// The requests that give a world with no module its senders, settings and secrets again.
+pub(super) fn bare_orders(
+    flags: &Restore,
+    decision: &Decision,
+    world: &Planned,
+) -> Result<Vec<Request>> {
+    // A record names the first of the lives that have had no module, and the latest has what was ordered last.
+    let recorded = decision.plan.record.iter().flat_map(|it| &it.lives);
+    let rows = (decision.site.ledger.iter()).flat_map(|it| it.lives.values());
+    let is_bare = |it: Place| (it.life, it.position) == (world.from.nonce, Position(0));
+    let successors = recorded
+        .chain(rows)
+        .filter(|it| it.parent.is_some_and(is_bare));
+    let at = flags.at.time().map_or(Point::End, |_| flags.at);
+    let mut last = decision.recordings.bare_state(&world.from, at)?;
+    for life in successors {
+        let state = decision.recordings.bare_state(&LifeId::from(life), at)?;
+        if state.time() > last.time() {
+            last = state;
+        }
+    }
+
+    let outside = last.outside();
+    let senders = (outside.accepted()).map(|it| Request::put(format!("senders/{it}"), ""));
+    let settings =
+        (outside.settings()).map(|it| Request::put(format!("settings/{}", it.0), &**it.1));
+    let secrets = outside.secret_names().filter_map(|it| {
+        let sealed = outside.sealed_secret(it)?.to_vec();
+        Some(Request::put(format!("secrets/{it}/sealed"), sealed))
+    });
+    Ok(senders.chain(settings).chain(secrets).collect())
 }

@@ -75,7 +75,14 @@ impl Fork {
         let outbox = outbox::held(&state);
         let opened_at = transfer::copy(&mut state, None, &new, &settings, output)?;
         let access = Access::with(settings.testers.as_deref());
-        let new = Some((&*new.world, Filled { access, opened_at }));
+        let new = Some((
+            &*new.world,
+            Filled {
+                access,
+                opened_at,
+                is_copy: true,
+            },
+        ));
         report::one(&self.target.world, None, (&state, outbox), new, output)
     }
 

@@ -1,9 +1,12 @@
 //! The commands that list backups, and make new worlds from them.
 //!
-//! A restore [chooses](choice) a life for each name, has [`reprise_past::restore`] plan it, writes the plan's record to
-//! the cluster's [directory], and then [fills](filling) each name that the record has reserved.
+//! A restore [surveys](site) its cluster, [chooses](choice) a life and [terms] for each name, and has
+//! [`reprise_past::restore`] [plan](planning) it. Only a plan that has passed the [check] is [committed](commit) to the
+//! cluster's [directory]. The command then [fills](filling) each name that the record has reserved.
 
+mod check;
 mod choice;
+mod commit;
 mod directory;
 mod filling;
 mod fork;
@@ -17,6 +20,8 @@ mod report;
 mod restore;
 mod rewind;
 pub(crate) mod settings;
+mod site;
+mod terms;
 mod transfer;
 
 pub(crate) use self::fork::Fork;

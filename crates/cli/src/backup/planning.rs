@@ -1,39 +1,32 @@
-//! From a restore's flags to its record in the directory. Nothing in the cluster changes unless every check passes.
-//!
-//! Worlds that are to be replaced are checked while they serve, so that a refusal costs their players nothing. They are
-//! then fenced, checked again to the very end of their logs, and deleted by the record itself.
+//! From a restore's flags to its plan. Nothing here changes the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use reprise_directory::{Extent, Ledger, Life, PendingName, Record, Removal};
+use anyhow::{Result, ensure};
+use reprise_directory::Ledger;
 use reprise_past::Point;
 use reprise_past::restore::{
-    Facts, LifeId, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted,
+    Facts, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted, wanted_by,
 };
-use reprise_types::{Position, WorldNonce};
+use reprise_types::settings::WorldSettings;
 
 use super::choice::{self, Origin, Records};
-use super::directory::{self, Fences};
+use super::directory::{self, Fence, unless_gone};
 use super::jobs::{REQUESTS, Threads, side_by_side};
 use super::listing::Lister;
 use super::restore::Restore;
-use super::settings;
-use super::transfer::is_live;
+use super::site::Site;
+use super::terms;
 use crate::access::Access;
-use crate::api::Target;
 use crate::output::Output;
-use crate::past::lives;
 
 /// A running cluster is given this many of its archive's intervals, and this much more, to vouch for a recent time.
 const PATIENCE_INTERVALS: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
-/// How often the worlds that have been made meanwhile are fenced too.
-const FENCING_ROUNDS: usize = 5;
 
 pub(super) struct Planner<'a> {
     flags: &'a Restore,
@@ -46,21 +39,12 @@ pub(super) struct Decision {
     pub recordings: Recordings,
     /// Those that were chosen for the named worlds.
     pub origins: Vec<Origin>,
-    /// What counted before the plan.
-    pub before: Option<Ledger>,
-}
-
-/// The cluster to restore into.
-#[derive(Default)]
-struct Site {
-    /// There is none for a drill. It lacks the `empty` worlds, and has the name of each that a run created as pending.
-    ledger: Option<Ledger>,
-    /// The worlds with no module that stand in the way. A record that needs their places deletes them.
-    empty: Vec<Life>,
-    /// The live worlds that are to be replaced, or that a dry run takes to have been deleted.
-    replaced: Vec<Life>,
-    /// The named worlds that an earlier run has filled, if this one has the rest to fill.
-    filled: Vec<String>,
+    /// The cluster before the plan.
+    pub site: Site,
+    /// What the live or pending worlds have now whose names the plan takes.
+    pub namesakes: BTreeMap<String, WorldSettings>,
+    /// Whether the worlds go closed to a cluster that has had nothing to do with theirs.
+    pub is_staging: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -68,255 +52,43 @@ impl<'a> Planner<'a> {
         Self { flags, output }
     }
 
-    /// Unless this is a dry run, the plan's record is in effect and in the archive by the time that it returns.
+    /// The plan for the cluster as it is, while all of its worlds serve.
     pub(super) fn decide(&self) -> Result<Decision> {
-        let (flags, cluster) = (self.flags, &self.flags.target.cluster);
-        let (site, mut decision) = match self.survey_and_plan(&[]) {
-            Err(error) => match error.downcast_ref() {
-                Some(Refusal::NamesTaken(names)) if flags.all => self.survey_and_plan(names)?,
-                _ => return Err(error),
-            },
-            planned => planned?,
-        };
-        if flags.dry_run {
-            return Ok(decision);
-        }
-
-        if let Some(record) = &decision.plan.record {
-            if site.replaced.is_empty() && site.empty.is_empty() {
-                directory::write(cluster, record)?;
-            } else {
-                let fences = Fences {
-                    cluster,
-                    id: rand::random(),
-                };
-                decision = fences.during(|| self.replace(&site, decision, &fences))?;
-            }
-        }
-        self.output.during("archiving the record", || {
-            directory::await_archive(cluster, flags.accept_loss)
-        })?;
-        Ok(decision)
+        self.survey_and_plan(&[])
+            .or_else(|error| match error.downcast_ref() {
+                Some(Refusal::NamesTaken(names)) if self.flags.all => self.survey_and_plan(names),
+                _ => Err(error),
+            })
     }
 
-    fn survey_and_plan(&self, needed: &[String]) -> Result<(Site, Decision)> {
-        let site = self.site(needed)?;
+    fn survey_and_plan(&self, needed: &[String]) -> Result<Decision> {
+        let (flags, site) = (self.flags, self.flags.site(needed)?);
         // An archive that is behind or failing must show before any world is fenced.
-        let flags = self.flags;
         if flags.replace
-            || site
-                .ledger
-                .as_ref()
-                .map_or(Ok(false), |it| self.shares_archive(it))?
+            || (site.ledger.as_ref()).map_or(Ok(false), |it| flags.shares_archive(it))?
         {
             side_by_side(&site.replaced, REQUESTS, |it| {
-                unless_gone(directory::await_archive_of(&self.world_of(it)))
+                unless_gone(directory::await_archive_of(&flags.world_of(it)))
             })?;
         }
-        let unfenced = (site.replaced.iter()).map(|it| Replaced {
+        self.plan(site, &BTreeMap::new())
+    }
+
+    /// `fences` are by nonce. A running cluster may have yet to vouch for a time that has only just passed.
+    pub(super) fn plan(&self, site: Site, fences: &BTreeMap<u64, Fence>) -> Result<Decision> {
+        let replaced = Vec::from_iter(site.replaced.iter().map(|it| Replaced {
             nonce: it.nonce,
-            fence: None,
-        });
-        let decision = self.plan(&site, unfenced.collect())?;
-        Ok((site, decision))
-    }
-
-    /// Writes a record that deletes worlds.
-    fn replace(
-        &self,
-        site: &Site,
-        mut decision: Decision,
-        fences: &Fences<'_>,
-    ) -> Result<Decision> {
-        if !site.replaced.is_empty() {
-            drop(decision);
-            let fencing = self.output.during("fencing", || self.fence(site, fences));
-            let (fenced, ledger) = fencing.context("nothing has been deleted")?;
-            let ledger = Some(self.without(ledger, &site.empty)?);
-            decision = self.plan(
-                &Site {
-                    ledger,
-                    ..Site::default()
-                },
-                fenced,
-            )?;
-        }
-        let record = (decision.plan.record.as_mut()).context("another restore has come between")?;
-        let in_the_way = Vec::from_iter(site.empty.iter().filter(|it| is_in_the_way(it, record)));
-        let removals = side_by_side(in_the_way, REQUESTS, |life| {
-            let Some(fence) = unless_gone(fences.put_up(&self.world_of(life)))? else {
-                return Ok(None);
-            };
-            ensure!(
-                !fence.has_module,
-                "`{}` has just been given a module, and is never overwritten",
-                life.name
-            );
-            let (world, last, heard) = (life.id, Position(0), Vec::new());
-            Ok(Some(Removal {
-                world,
-                fence: fence.number,
-                last,
-                heard,
-            }))
-        })?;
-        record.removals.extend(removals.into_iter().flatten());
-        directory::write(fences.cluster, record)?;
-        Ok(decision)
-    }
-
-    /// Also gives the ledger as it is once they all stand still. Until then matches may end, and others be made.
-    fn fence(&self, site: &Site, fences: &Fences<'_>) -> Result<(Vec<Replaced>, Ledger)> {
-        let (mut fenced, mut next) = (BTreeMap::new(), site.replaced.clone());
-        for _ in 0..FENCING_ROUNDS {
-            let put_up = |life: &Life| {
-                Ok(unless_gone(fences.put_up(&self.world_of(life)))?.map(|it| (life.nonce, it)))
-            };
-            fenced.extend(side_by_side(&next, REQUESTS, put_up)?.into_iter().flatten());
-            let ledger = self.ledger()?.context("the cluster gives no ledger")?;
-            let is_new = |it: &&Life| {
-                self.is_of_all(&ledger, it)
-                    && !fenced.contains_key(&it.nonce)
-                    && !site.empty.contains(it)
-            };
-            next = ledger.worlds.values().filter(is_new).cloned().collect();
-            if next.is_empty() {
-                fenced.retain(|nonce, _| ledger.worlds.contains_key(nonce));
-                let replaced = (fenced.into_iter()).map(|(nonce, it)| Replaced {
-                    nonce,
-                    fence: Some((it.number, it.index)),
-                });
-                return Ok((replaced.collect(), ledger));
-            }
-        }
-        bail!("worlds are being made as fast as they can be fenced; stop that, and run this again")
-    }
-
-    /// Whether --all means this live world.
-    fn is_of_all(&self, ledger: &Ledger, life: &Life) -> bool {
-        self.flags.all && ledger.covers(&life.name) && !self.flags.except.contains(&life.name)
-    }
-
-    fn world_of(&self, life: &Life) -> Target {
-        Target {
-            nonce: Some(WorldNonce(life.nonce)),
-            ..self.flags.named(&life.name)
-        }
-    }
-
-    /// The old names of the worlds that are restored by name.
-    fn names(&self) -> BTreeSet<&str> {
-        let flags = self.flags;
-        let names = flags.with.iter().chain([&flags.target.world]);
-        names.filter(|_| !flags.all).map(String::as_str).collect()
-    }
-
-    fn ledger(&self) -> Result<Option<Ledger>> {
-        let (flags, cluster) = (self.flags, &self.flags.target.cluster);
-        if !flags.has_cluster() {
-            return Ok(None);
-        }
-        let ledger = match directory::ledger(cluster) {
-            Err(error) if flags.dry_run => {
-                eprintln!(
-                    "note: this checks the archive alone, and the restore itself would fail: {error:#}"
-                );
-                return Ok(None);
-            }
-            ledger => ledger?,
-        };
-        // The plan reads this cluster's directory from the archive too.
-        if !flags.source.is_folder() {
-            directory::await_archive(cluster, flags.accept_loss || flags.dry_run)?;
-        }
-        let is_running = !ledger.worlds.is_empty()
-            && ledger.pending.is_empty()
-            && self.shares_archive(&ledger)?;
-        let is_drill = flags.dry_run && flags.all && !flags.replace && is_running;
-        Ok(Some(ledger).filter(|_| !is_drill))
-    }
-
-    /// Whether the ledger's cluster writes to the archive that is restored from.
-    fn shares_archive(&self, ledger: &Ledger) -> Result<bool> {
-        let source = &self.flags.source;
-        Ok(!source.is_folder()
-            && reprise_archive::Archive::directory(source.bucket()?, ledger.cluster)
-                .birth()?
-                .is_some())
-    }
-
-    /// `needed` are the names that a restore of every world has turned out to need.
-    fn site(&self, needed: &[String]) -> Result<Site> {
-        let flags = self.flags;
-        let Some(ledger) = self.ledger()? else {
-            return Ok(Site::default());
-        };
-        let names = BTreeSet::from_iter(self.names().into_iter().map(|it| flags.new_name(it)));
-        let is_asked = |it: &&Life| self.is_of_all(&ledger, it) || names.contains(&*it.name);
-        let asked = Vec::from_iter(ledger.worlds.values().filter(is_asked).cloned());
-        let is_begun = |it: &Life| it.parent.is_some_and(|it| it.position > Position(0));
-        let may_be_empty = |it: &Life| !flags.all || is_begun(it) || needed.contains(&it.name);
-        let are_empty = side_by_side(&asked, REQUESTS, |life| {
-            // One that cannot answer is left as it is.
-            Ok(may_be_empty(life) && is_live(&self.world_of(life)).is_ok_and(|it| !it))
-        })?;
-
-        let (mut site, mut live) = (Site::default(), Vec::new());
-        for (life, is_empty) in asked.into_iter().zip(are_empty) {
-            match is_empty {
-                true => site.empty.push(life),
-                false => live.push(life),
-            }
-        }
-        let ledger = self.without(ledger, &site.empty)?;
-        let is_resumed = names.iter().any(|it| ledger.pending.contains_key(*it));
-        if flags.replace || flags.dry_run && !flags.all {
-            site.replaced = live;
-        } else if !flags.all {
-            if let Some(life) = live.iter().find(|it| !is_resumed || it.parent.is_none()) {
-                bail!(never_overwritten(&life.name));
-            }
-            site.filled = live.into_iter().map(|it| it.name).collect();
-        }
-        site.ledger = Some(ledger);
-        Ok(site)
-    }
-
-    /// Takes worlds with no module out of a ledger. If a run has created one, its name waits for that run's state again.
-    fn without(&self, mut ledger: Ledger, empty: &[Life]) -> Result<Ledger> {
-        for life in empty {
-            ledger.worlds.remove(&life.nonce);
-            // A match that has expired since the ledger was read has no module either.
-            let settings = settings::of(&self.world_of(life)).map_err(Into::into);
-            let Some(settings) = unless_gone(settings)? else {
-                continue;
-            };
-            if let Some((source, tip)) = life.parent.zip(ledger.lines.get_mut(&life.line)) {
-                (tip.life, tip.extent) = (source.life, Extent::Through(source.position));
-                let (name, terms) = (life.name.clone(), settings.into());
-                ledger.pending.insert(
-                    name.clone(),
-                    PendingName {
-                        name,
-                        line: life.line,
-                        terms,
-                    },
-                );
-            }
-        }
-        Ok(ledger)
-    }
-
-    /// A running cluster may have yet to vouch for a time that has only just passed.
-    fn plan(&self, site: &Site, replaced: Vec<Replaced>) -> Result<Decision> {
+            fence: fences.get(&it.nonce).map(|it| (it.number, it.index)),
+        }));
         let interval = self.flags.source.interval()?;
         let give_up_at = Instant::now() + interval * PATIENCE_INTERVALS + PATIENCE;
-        let is_running = |it: &Ledger| it.newest.0 > 0 && self.shares_archive(it).unwrap_or(false);
+        let is_running =
+            |it: &Ledger| it.newest.0 > 0 && self.flags.shares_archive(it).unwrap_or(false);
         loop {
             let began = Instant::now();
             let decision = self
                 .output
-                .during("replaying", || self.plan_once(site, replaced.clone()));
+                .during("replaying", || self.plan_once(&site, replaced.clone()));
             let refusal = decision
                 .as_ref()
                 .err()
@@ -336,10 +108,11 @@ impl<'a> Planner<'a> {
         let mut recordings = flags.source.recordings(Arc::new(Threads(flags.jobs)))?;
         let except = BTreeSet::from_iter(flags.except.iter().cloned());
         let (origins, wanted) = self.choose(site, &mut recordings)?;
+        let is_staging = self.is_staging(site, &wanted, &recordings)?;
         let mut request = Request {
             max_rollback: flags.max_rollback,
             assumes_idle: flags.assume_idle,
-            accepts_loss: flags.accept_loss || self.is_staging(site, &wanted, &recordings)?,
+            accepts_loss: flags.accept_loss || is_staging,
             ledger: site.ledger.clone(),
             replaced,
             cluster: flags.source_cluster,
@@ -352,16 +125,14 @@ impl<'a> Planner<'a> {
             };
         }
         let mut plan = self.ask(&recordings, request, &except)?;
-        self.check(site, &plan)?;
-        self.check_source(site, &plan, &recordings)?;
-        if let (Some(record), Some(access)) = (&mut plan.record, flags.access()) {
-            give_access(record, &plan.worlds, &access, flags.all);
-        }
+        let namesakes = terms::settle(flags, site, &recordings, &mut plan)?;
         Ok(Decision {
             plan,
             recordings,
             origins,
-            before: site.ledger.clone(),
+            site: site.clone(),
+            namesakes,
+            is_staging,
         })
     }
 
@@ -387,6 +158,14 @@ impl<'a> Planner<'a> {
             Err(refusal) if self.wants_listing(&refusal, &request, recordings)? => refusal,
             plan => return Ok(plan?),
         };
+        // A listing is only a guess at which worlds there were, and would delete each that it had missed.
+        if flags.replace {
+            ensure!(refusal == Refusal::NoDirectory, refusal);
+            anyhow::bail!(
+                "{refusal}, so nothing has been replaced. If the cluster had yet to reach revision 8 by then, restore \
+                 into an empty cluster, or name the worlds with --world and --with. Otherwise give a later --at"
+            );
+        }
         let lister = Lister {
             source: &flags.source,
             facts: recordings,
@@ -418,7 +197,7 @@ impl<'a> Planner<'a> {
         else {
             return Ok(*refusal == Refusal::NoDirectory);
         };
-        if ledger.generation > 0 || !self.shares_archive(ledger)? {
+        if ledger.generation > 0 || !self.flags.shares_archive(ledger)? {
             return Ok(false);
         }
         let cluster = facts.birth(&wanted[0].from)?.map(|it| it.cluster);
@@ -435,7 +214,7 @@ impl<'a> Planner<'a> {
         recordings: &mut Recordings,
     ) -> Result<(Vec<Origin>, Vec<Wanted>)> {
         let (flags, source) = (self.flags, &self.flags.source);
-        let mut names = self.names();
+        let mut names = flags.names();
         if !flags.all {
             choice::check_lives(source, names.iter().copied())?;
         }
@@ -447,7 +226,7 @@ impl<'a> Planner<'a> {
         let (mut origins, mut wanted) = (Vec::new(), Vec::new());
         for old in names {
             let name = flags.new_name(old).to_owned();
-            if let Some(pending) = site.ledger.as_ref().and_then(|it| self.as_pending(it, old)) {
+            if let Some(pending) = self.as_pending(site, old)? {
                 wanted.push(pending);
                 continue;
             }
@@ -464,7 +243,7 @@ impl<'a> Planner<'a> {
                     origin.home,
                 );
             }
-            let (from, settings) = (origin.life.clone(), flags.settings_for(&origin)?);
+            let (from, settings) = (origin.life.clone(), origin.settings_as(&name));
             wanted.push(Wanted {
                 name,
                 from,
@@ -475,18 +254,13 @@ impl<'a> Planner<'a> {
         Ok((origins, wanted))
     }
 
-    /// A name that is pending is filled as its record says, unless the flags ask for some other state.
-    fn as_pending(&self, ledger: &Ledger, old: &str) -> Option<Wanted> {
-        let (flags, name) = (self.flags, self.flags.new_name(old));
-        let pending = ledger.pending.get(name)?;
-        let from = LifeId::from(ledger.life(ledger.source(pending).life)?);
-        let is_plain =
-            flags.at == Point::End && flags.source.life.is_empty() && !flags.source.is_folder();
-        (is_plain && (name == old || from.name == old)).then(|| Wanted {
-            name: name.to_owned(),
-            from,
-            settings: pending.terms.0.clone(),
-        })
+    /// The life that a pending name waits for, unless the flags ask for some other state.
+    fn as_pending(&self, site: &Site, old: &str) -> Result<Option<Wanted>> {
+        let name = self.flags.new_name(old);
+        let ledger = site.ledger.as_ref().filter(|_| !self.flags.chooses_state());
+        let wanted = ledger.and_then(|it| Some(wanted_by(it, it.pending.get(name)?)));
+        let wanted = wanted.transpose()?.map(|it| it.0);
+        Ok(wanted.filter(|it| name == old || it.from.name == old))
     }
 
     /// Whether closed worlds go to a cluster that has had nothing to do with theirs, where no peer of theirs can be.
@@ -514,108 +288,6 @@ impl<'a> Planner<'a> {
                 return Ok(false);
             }
         }
-        Ok(!self.shares_archive(ledger)?)
-    }
-
-    /// Fails if --all finds only this cluster's own worlds, although it may have been founded to replace another.
-    fn check_source(&self, site: &Site, plan: &Plan, facts: &dyn Facts) -> Result<()> {
-        let is_idle = self.flags.all
-            && self.flags.source_cluster.is_none()
-            && plan.worlds.is_empty()
-            && plan.record.is_none();
-        let Some(ledger) = site
-            .ledger
-            .as_ref()
-            .filter(|it| is_idle && it.generation == 0)
-        else {
-            return Ok(());
-        };
-        let others = facts
-            .clusters()?
-            .into_iter()
-            .filter(|it| it.id != ledger.cluster);
-        let others = Vec::from_iter(others.map(|it| it.id.to_string()));
-        ensure!(
-            others.is_empty(),
-            "this cluster has no world of its own to restore; to restore another's, choose one of {} with --cluster",
-            others.join(", ")
-        );
-        Ok(())
-    }
-
-    /// Fails if the plan is not what the flags meant.
-    fn check(&self, site: &Site, plan: &Plan) -> Result<()> {
-        let (flags, source) = (self.flags, &self.flags.source);
-        if let (Some(name), Some(_)) = (site.filled.first(), &plan.record) {
-            bail!(
-                "{}. To finish an earlier restore instead, leave out --at",
-                never_overwritten(name)
-            );
-        }
-        for name in flags
-            .except
-            .iter()
-            .filter(|it| !plan.left_out.contains_key(*it))
-        {
-            ensure!(
-                !source.lives(name)?.is_empty(),
-                lives::unknown_world(&source.bucket()?, name)
-            );
-        }
-        let planned =
-            BTreeMap::from_iter(plan.worlds.iter().map(|it| (it.from.nonce, &*it.from.name)));
-        let live = site.ledger.iter().flat_map(|it| it.worlds.values());
-        let restored = BTreeSet::from_iter(live.filter_map(|it| Some(it.parent?.life)));
-        for life in source.life.iter().filter(|_| flags.all) {
-            ensure!(
-                planned.contains_key(&life.nonce) || restored.contains(&life.nonce),
-                "life {life} is not of a world that is to be restored; --cluster chooses among clusters, and --at among \
-                 one cluster's lives"
-            );
-        }
-        Ok(())
-    }
-}
-
-/// A match may expire at any moment.
-fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(crate::api::Refusal::is_not_found) =>
-        {
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
-    }
-}
-
-fn never_overwritten(name: &str) -> String {
-    format!(
-        "`{name}` is live, and is never overwritten; add --replace, or choose a new name with --as"
-    )
-}
-
-fn is_in_the_way(life: &Life, record: &Record) -> bool {
-    record.cut.as_ref().is_some_and(|it| !it.keeps)
-        || record.lines.iter().any(|it| it.line == life.line)
-        || record.pending.iter().any(|it| it.name == life.name)
-}
-
-/// A record that is made for some worlds may make their whole cluster pending, and the others keep their own access.
-fn give_access(
-    record: &mut Record,
-    worlds: &[reprise_past::restore::Planned],
-    access: &Access,
-    is_for_all: bool,
-) {
-    let names = BTreeSet::from_iter(worlds.iter().map(|it| &it.name));
-    for pending in record
-        .pending
-        .iter_mut()
-        .filter(|it| is_for_all || names.contains(&it.name))
-    {
-        pending.terms.0.testers = access.testers();
+        Ok(!self.flags.shares_archive(ledger)?)
     }
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use reprise_archive::Timeline;
 use reprise_past::State;
-use reprise_past::restore::{Failure, LeftOut, LifeId, Plan, Planned};
+use reprise_past::restore::{Failure, LeftOut, LifeId, Planned};
 use reprise_types::{Escaped, TableId, Timestamp};
 use serde_json::{Value as Json, json};
 
+use super::check::CheckedPlan;
 use super::filling::Filled;
 use super::outbox;
 use crate::access::Access;
@@ -24,7 +25,12 @@ fn secrets(state: &State) -> Option<Json> {
 }
 
 /// Notes what a plan does to worlds that it does not fill.
-pub(super) fn consequences(plan: &Plan) {
+pub(super) fn consequences(checked: &CheckedPlan) {
+    let plan = &checked.plan;
+    if !checked.ended.is_empty() {
+        let names = checked.ended.join(", ");
+        eprintln!("note: this deletes these worlds, and restores no other state of them: {names}");
+    }
     let note = |what: &str, lives: &[LifeId]| {
         if !lives.is_empty() {
             let names = Vec::from_iter(lives.iter().map(|it| &*it.name));
@@ -109,10 +115,6 @@ pub(super) fn all(
     is_dry: bool,
     output: Output,
 ) -> Result<()> {
-    ensure!(
-        !results.is_empty() || !left_out.is_empty(),
-        "the archive has no worlds at that point; a deleted one is restored by name, or with an earlier --at"
-    );
     let (mut done, mut rows, mut failed) =
         (BTreeMap::<_, Vec<_>>::new(), Vec::new(), BTreeMap::new());
     for (name, result) in results {
@@ -199,6 +201,7 @@ pub(super) fn one(
     let json = json!({
         "world": new.as_ref().map(|it| it.0),
         "closed": new.as_ref().map(|it| it.1.access != Access::Open),
+        "copy": new.as_ref().map(|it| it.1.is_copy),
         "opened_at": new.as_ref().map(|it| &it.1.opened_at),
         "paused": world.is_paused(),
         "life": life.map(|it| it.to_string()),
@@ -221,9 +224,13 @@ pub(super) fn one(
             false => "it runs the module of that moment, so publish any later fix to it too",
         };
         let life = life.map_or_else(String::new, |it| format!(", of life {it}"));
-        let ending = new.map_or_else(String::new, |(name, Filled { access, opened_at })| {
+        let ending = new.map_or_else(String::new, |(name, Filled { access, opened_at, is_copy })| {
             let access = access.describe(name);
-            format!("\n{name} has that hash, and is open from position {opened_at}\n{module}\n{access}")
+            let role = match is_copy {
+                true => "it is a copy, and gets none of its original's messages",
+                false => "it has taken its original's place, and gets the messages that were on their way there",
+            };
+            format!("\n{name} has that hash, and is open from position {opened_at}\n{role}\n{module}\n{access}")
         });
         format!(
             "replayed {old} from position {} to {position} ({time}){proof}\n{rows}, hash {hash}{life}{ending}{}{}",

@@ -1,6 +1,7 @@
 //! `reprise restore`: worlds are replayed to some point here, and each is then sent to the cluster as a new one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -11,11 +12,13 @@ use reprise_types::input::Succession;
 use reprise_types::{FoundingId, Position};
 use serde_json::Value as Json;
 
+use super::check::{CheckedPlan, check_copy};
 use super::choice::{self, Origin};
-use super::filling::{self, Filled};
-use super::jobs::side_by_side;
-use super::planning::{Decision, Planner};
-use super::{directory, outbox, report, rewind, settings, transfer};
+use super::commit::commit;
+use super::filling::{self, Filled, Filling};
+use super::jobs::{Threads, side_by_side};
+use super::planning::Planner;
+use super::{directory, outbox, report, rewind, terms, transfer};
 use crate::access::{Access, Testers};
 use crate::api::{Target, path_step};
 use crate::output::Output;
@@ -25,6 +28,8 @@ use crate::past::{Source, live, lives, point};
 const EVERY_WORLD: &str = "-";
 /// For one of many worlds. The bar counts worlds, so no one of them draws its own.
 const QUIETLY: Output = Output { json: true };
+/// How long the nodes are given to free the room of the worlds that a restore has replaced.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
@@ -117,29 +122,38 @@ impl Restore {
             return self.copy(output);
         }
 
-        let decision = match Planner::new(&self, output).decide() {
+        let checked = match self.check_and_commit(output) {
             Err(error) => match error.downcast_ref() {
                 Some(Refusal::Failed(all)) if self.all => return report::refused(all, output),
                 Some(Refusal::Failed(all)) if self.is_one() => {
                     bail!(Vec::from_iter(all.values().map(Failure::to_string)).join("\n"))
                 }
-                // Its original lives on under a third name.
-                Some(Refusal::LinesLive(_)) if self.new_name(world) != world => {
-                    return self.copy(output);
-                }
                 _ => return Err(error),
             },
-            decision => decision?,
+            checked => checked?,
         };
-        report::consequences(&decision.plan);
+        report::consequences(&checked);
         let ledger = match self.dry_run {
             true => Ledger::default(),
             false => directory::ledger(&self.target.cluster)?,
         };
         match self.is_one() {
-            true => self.fill_one(&decision, &ledger, output),
-            false => self.fill_many(&decision, &ledger, output),
+            true => self.fill_one(&checked, &ledger, output),
+            false => self.fill_many(&checked, &ledger, output),
         }
+    }
+
+    fn check_and_commit(&self, output: Output) -> Result<CheckedPlan> {
+        let checked = CheckedPlan::new(self, Planner::new(self, output).decide()?, output)?;
+        match self.dry_run {
+            true => Ok(checked),
+            false => commit(self, checked, output),
+        }
+    }
+
+    /// Whether the flags ask for some state. If not, a pending name gets the one that its record chose.
+    pub(super) fn chooses_state(&self) -> bool {
+        self.at != Point::End || !self.source.life.is_empty() || self.source.is_folder()
     }
 
     fn is_one(&self) -> bool {
@@ -167,39 +181,37 @@ impl Restore {
         }
     }
 
-    /// What the new world of one origin is created with.
-    pub(super) fn settings_for(
-        &self,
-        origin: &Origin,
-    ) -> Result<reprise_types::settings::WorldSettings> {
-        let new = self.named(self.new_name(&origin.life.name));
-        let mut settings = origin.settings.clone();
-        settings.testers = match self.access() {
-            Some(access) => access.testers(),
-            None if self.dry_run => settings.testers,
-            None => origin.testers_for(&new, &self.source)?,
-        };
-        Ok(match new.world == origin.life.name {
-            true => settings,
-            false => settings::under_another_name(settings),
-        })
-    }
-
-    /// Whether the new world takes no other's place: it has a new name, and is closed or stands beside its original.
+    /// Whether the new world takes no other's place. That is so if it has a new name, and is closed or stands beside
+    /// its original: a world that is live or pending under the old name, or in the same line under any other.
     fn makes_copy(&self) -> Result<bool> {
-        let old = &self.target.world;
-        if self.new_name(old) == old {
+        let (old, new) = (&self.target.world, self.new_name(&self.target.world));
+        if new == old {
             return Ok(false);
         }
         if matches!(self.access(), Some(Access::Closed(_))) || !self.has_cluster() {
             return Ok(true);
         }
         match self.named(old).listed() {
-            Err(refusal) if refusal.is_not_found() => Ok(false),
+            Err(refusal) if refusal.is_not_found() => {}
             // The name may be another tenant's.
-            Err(refusal) if !refusal.is_forbidden() => Err(refusal.into()),
-            _ => Ok(true),
+            Err(refusal) if !refusal.is_forbidden() => return Err(refusal.into()),
+            _ => return Ok(true),
         }
+        let Some(ledger) = self.ledger()? else {
+            return Ok(false);
+        };
+        let source = directory::source_of(&ledger, new).and_then(|it| ledger.life(it.life));
+        if source.is_some_and(|it| it.name == *old) && !self.chooses_state() {
+            return Ok(false);
+        } else if ledger.pending.contains_key(old) {
+            return Ok(true);
+        }
+        let origin = Origin::choose(&self.source, old, self.at, None, None)?;
+        let facts = self.source.recordings(Arc::new(Threads(self.jobs)))?;
+        let line = choice::line_of(Some(&ledger), &facts, &origin.life)?;
+        let live = ledger.worlds.values().map(|it| (it.line, &it.name));
+        let mut in_use = live.chain(ledger.pending.values().map(|it| (it.line, &it.name)));
+        Ok(in_use.any(|it| it.0 == line && it.1 != new))
     }
 
     /// The one world's state at the point, whatever its peers have.
@@ -235,12 +247,20 @@ impl Restore {
             transfer::vacant(new.world.clone(), new.cluster.clone())?;
         }
         let (origin, mut state, outbox) = self.replay(output)?;
-        let mut made = None;
+        let (settings, mut made) = (terms::of_copy(self, &origin)?, None);
+        output.during("checking", || check_copy(self, &new.world, &state.world))?;
         if !self.dry_run {
-            let (settings, original) = (self.settings_for(&origin)?, (&**old, origin.life.nonce));
+            let original = (&**old, origin.life.nonce);
             let opened_at = transfer::copy(&mut state, Some(original), &new, &settings, output)?;
             let access = Access::with(settings.testers.as_deref());
-            made = Some((&*new.world, Filled { access, opened_at }));
+            made = Some((
+                &*new.world,
+                Filled {
+                    access,
+                    opened_at,
+                    is_copy: true,
+                },
+            ));
         }
         report::one(old, origin.timeline(), (&state, outbox), made, output)
     }
@@ -267,14 +287,16 @@ impl Restore {
             new.world
         );
         directory::await_archive(&new.cluster, self.accept_loss)?;
-        let filled = filling::fill(
-            &ledger,
-            &new,
+        let filling = Filling {
+            ledger: &ledger,
+            name: &new,
             source,
-            Some(&mut state),
-            self.access().as_ref(),
-            output,
-        )?;
+            access: self.access(),
+            is_forced: false,
+            room_timeout: Duration::ZERO,
+            staging: None,
+        };
+        let filled = filling.with_state(&mut state, output)?;
         report::one(
             spare,
             origin.timeline(),
@@ -285,54 +307,65 @@ impl Restore {
         Ok(true)
     }
 
+    /// `state` is the world's, unless it had no module.
     fn fill(
         &self,
-        ledger: &Ledger,
+        (checked, ledger): (&CheckedPlan, &Ledger),
         world: &Planned,
-        mut state: Option<&mut State>,
+        state: Option<&mut State>,
         output: Output,
     ) -> Result<Filled> {
-        if let Some(state) = &mut state {
-            let succession = match self.at {
-                Point::End => Succession::Latest,
-                _ => Succession::Chosen,
-            };
-            (state.world).bequeath(Some((&world.from.name, world.from.nonce)), succession);
-        }
-        let source = Place {
-            life: world.from.nonce,
-            position: world.position,
-        };
-        filling::fill(
+        // A cluster with an archive of its own may be for staging, or may take the place of one that has been lost.
+        let may_be_staging = matches!(self.access(), Some(Access::Closed(_)))
+            && (checked.is_staging || !self.source.is_folder() && !self.shares_archive(ledger)?);
+        let filling = Filling {
             ledger,
-            &self.named(&world.name),
-            source,
-            state,
-            self.access().as_ref(),
-            output,
-        )
+            name: &self.named(&world.name),
+            source: Place {
+                life: world.from.nonce,
+                position: world.position,
+            },
+            access: self.access(),
+            is_forced: checked.forced.contains(&world.name),
+            room_timeout: ROOM_TIMEOUT * u32::from(!checked.site.replaced.is_empty()),
+            staging: may_be_staging.then_some(checked.is_staging),
+        };
+        let Some(state) = state else {
+            return filling.with_orders(filling::bare_orders(self, checked, world)?);
+        };
+        let succession = match self.at {
+            Point::End => Succession::Latest,
+            _ => Succession::Chosen,
+        };
+        (state.world).bequeath(Some((&world.from.name, world.from.nonce)), succession);
+        filling.with_state(state, output)
     }
 
-    fn fill_one(&self, decision: &Decision, ledger: &Ledger, output: Output) -> Result<()> {
-        let (world, origin) = (&decision.plan.worlds[0], decision.origins.first());
+    fn fill_one(&self, checked: &CheckedPlan, ledger: &Ledger, output: Output) -> Result<()> {
+        let (world, origin) = (&checked.plan.worlds[0], checked.origins.first());
         if world.position == Position(0) {
-            return self.fill_many(decision, ledger, output);
+            return self.fill_many(checked, ledger, output);
         }
         let origin = origin.filter(|it| it.life == world.from);
         let (mut state, outbox) = output.during("replaying", || {
-            let state = decision.recordings.state(&world.from, world.position)?;
+            let state = checked.recordings.state(&world.from, world.position)?;
             let mut outbox = match origin {
                 Some(origin) => outbox::crossed_since(&origin.open(&self.source)?, &state, self.at),
                 None => outbox::held(&state),
             };
-            let before = decision.before.iter().filter(|_| !self.source.is_folder());
+            let before = checked
+                .site
+                .ledger
+                .iter()
+                .filter(|_| !self.source.is_folder());
             for life in before.flat_map(|it| directory::lives_beyond(it, world.from.nonce)) {
                 let later = lives::latest_of(&self.source.bucket()?, &life.name, life.nonce)?;
                 outbox::add_crossings_of(&self.source.open_life(later)?, &mut outbox);
             }
             anyhow::Ok((state, outbox))
         })?;
-        let filled = (!self.dry_run).then(|| self.fill(ledger, world, Some(&mut state), output));
+        let filled =
+            (!self.dry_run).then(|| self.fill((checked, ledger), world, Some(&mut state), output));
         let made = filled.transpose()?.map(|it| (&*world.name, it));
         let life = origin.map_or(
             Some(reprise_archive::Timeline::first(world.from.nonce)),
@@ -342,10 +375,8 @@ impl Restore {
     }
 
     /// A world that fails holds up no other, since its name stays pending.
-    fn fill_many(&self, decision: &Decision, ledger: &Ledger, output: Output) -> Result<()> {
-        let Decision {
-            plan, recordings, ..
-        } = decision;
+    fn fill_many(&self, checked: &CheckedPlan, ledger: &Ledger, output: Output) -> Result<()> {
+        let (plan, recordings) = (&checked.plan, &checked.recordings);
         let bar = output.bar("restoring worlds", plan.worlds.len() as u64);
         let fill = |world: &Planned| {
             if self.dry_run {
@@ -354,7 +385,7 @@ impl Restore {
             let state = (world.position > Position(0))
                 .then(|| recordings.state(&world.from, world.position));
             let mut state = state.transpose()?;
-            let filled = self.fill(ledger, world, state.as_mut(), QUIETLY)?;
+            let filled = self.fill((checked, ledger), world, state.as_mut(), QUIETLY)?;
             anyhow::Ok(report::row(world, state.as_ref(), Some(filled)))
         };
         let mut results = BTreeMap::new();

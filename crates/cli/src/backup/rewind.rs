@@ -626,13 +626,26 @@ impl Saved {
     fn fill(&self, new: &Target, quota_bytes: u64, output: Output) -> Result<()> {
         let (_, rest) = (self.steps.split_last()).context("the saved state is empty")?;
         set_quota(new, Some(quota_bytes))?;
-        send(rest.iter().cloned(), rest.len() as u64, new, output).map(drop)
+        send(
+            rest.iter().cloned(),
+            rest.len() as u64,
+            new,
+            Duration::ZERO,
+            output,
+        )
+        .map(drop)
     }
 
     /// Returns the position that it opens at.
     fn open(&self, new: &Target, output: Output) -> Result<Json> {
         set_quota(new, self.quota_bytes)?;
-        send(self.steps.last().cloned().into_iter(), 1, new, output)
+        send(
+            self.steps.last().cloned().into_iter(),
+            1,
+            new,
+            Duration::ZERO,
+            output,
+        )
     }
 
     fn report(&self, new: &Target, opened: &Json, output: Output) -> Result<()> {

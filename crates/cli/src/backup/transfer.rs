@@ -2,12 +2,15 @@
 
 use std::collections::VecDeque;
 use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use reprise_directory::CRAMMED;
 use reprise_past::State;
 use reprise_types::input::{Restoration, Succession};
 use reprise_types::settings::WorldSettings;
 use reprise_types::wire;
+use reprise_world::limits::NO_ROOM;
 use serde_json::Value as Json;
 
 use super::rewind::is_temporary;
@@ -19,6 +22,7 @@ use crate::output::Output;
 /// Small enough that the worlds which share a log with the new one hardly notice each.
 pub(super) const STEP_BYTES: usize = 256 << 10;
 const STEPS_IN_FLIGHT: usize = 8;
+const ROOM_PAUSE: Duration = Duration::from_millis(250);
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
 pub(super) fn vacant(world: String, cluster: Cluster) -> Result<Target> {
@@ -56,7 +60,7 @@ pub(super) fn copy(
         state.world.disown_messages();
     }
     state.world.bequeath(original, Succession::Copy);
-    let opened_at = send_state(state, &new, output)?;
+    let opened_at = send_state(state, &new, Duration::ZERO, output)?;
     if let Some(terms) = &settings.template {
         settings::make_template(&new, terms)?;
     }
@@ -73,7 +77,12 @@ fn step_count(state: &State) -> u64 {
 }
 
 /// Gives a world that has no module the state, and returns the position that it opens at.
-pub(super) fn send_state(state: &State, new: &Target, output: Output) -> Result<Json> {
+pub(super) fn send_state(
+    state: &State,
+    new: &Target,
+    room_timeout: Duration,
+    output: Output,
+) -> Result<Json> {
     let steps = state.world.restoration(STEP_BYTES);
     // A rewind takes a paused world under one of its own names for its own, and deletes it.
     let steps = (steps.context("the world had no module")?).map(|step| match step {
@@ -88,7 +97,28 @@ pub(super) fn send_state(state: &State, new: &Target, output: Output) -> Result<
         },
         step => step,
     });
-    send(steps, step_count(state), new, output)
+    send(steps, step_count(state), new, room_timeout, output)
+}
+
+/// Asks again while the nodes have no room. They take a few seconds to free that of a world which has been deleted.
+pub(super) fn awaiting_room<T>(
+    timeout: Duration,
+    ask: impl Fn() -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    let give_up_at = Instant::now() + timeout;
+    let is_for_room = |it: &Refusal| {
+        [CRAMMED, NO_ROOM]
+            .iter()
+            .any(|words| it.to_string().contains(words))
+    };
+    loop {
+        match ask() {
+            Err(refusal) if is_for_room(&refusal) && Instant::now() < give_up_at => {
+                thread::sleep(ROOM_PAUSE)
+            }
+            answer => return answer,
+        }
+    }
 }
 
 /// The new world must have been created. Returns the position that it opens at.
@@ -96,16 +126,18 @@ pub(super) fn send(
     steps: impl Iterator<Item = Restoration>,
     count: u64,
     new: &Target,
+    room_timeout: Duration,
     output: Output,
 ) -> Result<Json> {
     let bar = output.bar("restoring", count);
     let take = |step: Restoration| {
-        let request = Request::post("restore", wire::encode(&step)).with_time_to_compile();
-        new.send_once(request)
-            .map_err(|it| match it.is_malformed() {
+        let request = || Request::post("restore", wire::encode(&step)).with_time_to_compile();
+        awaiting_room(room_timeout, || new.send_once(request())).map_err(|it| {
+            match it.is_malformed() {
                 true => it.after("the cluster cannot read this state, and may need upgrading"),
                 false => it,
-            })
+            }
+        })
     };
     let wait =
         |it: ScopedJoinHandle<'_, Result<Json, Refusal>>| it.join().expect("it does not panic");

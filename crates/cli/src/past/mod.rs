@@ -237,7 +237,7 @@ pub(crate) fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
 }
 
 /// It is shared, so that a module is compiled once however many worlds run it.
-fn runtime() -> Result<Arc<Runtime>> {
+pub(crate) fn runtime() -> Result<Arc<Runtime>> {
     static RUNTIME: OnceLock<Arc<Runtime>> = OnceLock::new();
     let fresh = Runtime::new(Compilation::Parallel)?;
     Ok(RUNTIME.get_or_init(|| fresh).clone())

@@ -98,10 +98,7 @@ fn give_settings(store: &mut Store, world: WorldId, name: &str, settings: WorldS
         match_of,
     } = settings;
     closed::set(store, (world, testers))?;
-    // A quota that the name has already stands.
-    if quota_bytes.is_some() && tokens::quota(store.tables(), name).is_none() {
-        tokens::keep_quota(store, (name.to_owned(), quota_bytes))?;
-    }
+    tokens::keep_first_quota(store, name, quota_bytes)?;
     if let Some(terms) = match_of {
         matches::adopt(store, &Match::on_terms(store.tables(), world, &terms))?;
     }

@@ -6,6 +6,7 @@
 //! A restore is one [`Record`], which moves some tips and makes some names *pending*. A [`Filling`] then gives a pending
 //! name its world. Only the lines that a restore has touched have rows, and ranges of ids stand for all the others.
 
+mod allowance;
 mod deletion;
 mod expiry;
 mod fences;
@@ -13,12 +14,14 @@ mod filling;
 mod ledger;
 mod receipts;
 mod record;
+mod room;
 mod rows;
 
 use reprise_store::{Store, Tables, WriteError};
 use reprise_types::outside::Address;
 use reprise_types::{Data, Position, WorldId};
 
+pub use self::allowance::Allowance;
 pub use self::deletion::{delete_world_leaving, heard_by_deleted, heard_of, last_forced_deletion};
 pub(crate) use self::deletion::{forget, hear, note_forced};
 pub use self::expiry::{
@@ -30,6 +33,7 @@ pub use self::filling::{Filling, delete_pending, fill};
 pub use self::ledger::Ledger;
 pub use self::receipts::kept_receipts;
 pub use self::record::{Record, Removal, WholeCut, commit_record, record_calls, stage_part};
+pub use self::room::{Arrival, RoomRequest};
 pub use self::rows::*;
 use crate::rules::{Refusal, Ruled};
 use crate::schema::{LINES, LIVES, PENDING_BY_LINE, PENDING_NAMES, RESTORES, Rule};

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_store::{Direction, KeyRange, Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{
-    Blob, Data, Field, Identity, IndexId, Malformed, Position, Reader, Revision, TableId, Type,
-    WorldId,
+    Blob, Data, Features, Field, Identity, IndexId, Malformed, Position, Reader, Revision, TableId,
+    Type, WorldId,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -167,7 +167,7 @@ pub(super) fn commit(
     });
     let grant = grant.transpose()?;
     if let Some(grant) = &grant {
-        confine(&mut record, grant, store.tables())?;
+        confine(&mut record, grant, store.tables(), revision)?;
     }
 
     // Every other record that is being staged was planned against this generation.
@@ -232,6 +232,9 @@ fn apply(store: &mut Store, record: Record, revision: Revision) -> Ruled {
     let placed = BTreeSet::from_iter(placed.map(|it| it.line));
     for pending in &record.pending {
         reserve(store, pending, &placed)?;
+        if Features::at(revision).pending_names_keep_quotas {
+            tokens::keep_first_quota(store, &pending.name, pending.terms.0.quota_bytes)?;
+        }
     }
 
     receipts::keep(store, record.receipts)?;
@@ -307,8 +310,9 @@ fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> 
     Ok(())
 }
 
-/// Holds a token's record to the worlds that the token is for, and takes out what only the owner may give a world.
-fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
+/// Holds a token's record to the worlds that the token is for. Of what only the owner may give a world, it keeps just
+/// what the name has already.
+fn confine(record: &mut Record, grant: &Grant, tables: &Tables, revision: Revision) -> Ruled {
     let is_covered = |name: &str| covers(&grant.worlds, name);
     let has_floors = !record.floors.is_empty() || !record.named_floors.is_empty();
     if !covers(&grant.worlds, "") && (record.cut.is_some() || has_floors) {
@@ -362,8 +366,15 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables) -> Ruled {
     if !covers(&grant.worlds, "") && !is_descended(&record.lives, grant, tables) {
         return Err(Refusal(NOT_COVERED.into()));
     }
-    for PendingName { terms, .. } in &mut record.pending {
-        (terms.0.quota_bytes, terms.0.template, terms.0.match_of) = (None, None, None);
+    for PendingName { name, terms, .. } in &mut record.pending {
+        let live = crate::find(tables, name).map(|it| crate::settings(tables, it.id));
+        let given = (live.or_else(|| Some(super::pending(tables, name)?.terms.0)))
+            .filter(|_| Features::at(revision).tokens_restores_keep_terms)
+            .unwrap_or_default();
+        let terms = &mut terms.0;
+        terms.quota_bytes = None;
+        terms.template = terms.template.take().and(given.template);
+        terms.match_of = terms.match_of.take().and(given.match_of);
     }
     Ok(())
 }

@@ -8,10 +8,10 @@ mod worlds;
 use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
 use reprise_types::{
-    Bytes, Data, Failure, FailureKind, Features, ReducerId, Revision, Timestamp, WorldId,
+    Bytes, Data, Failure, FailureKind, Features, NodeId, ReducerId, Revision, Timestamp, WorldId,
 };
 
-pub(super) use self::worlds::{delete_at, raise_floor, raise_floor_row};
+pub(super) use self::worlds::{delete_at, raise_floor, raise_floor_row, seats};
 use super::placer::Placer;
 use super::schema::{Rule, WORLDS};
 use super::{closed, deletions, matches, newest_world, overheads, restores, tokens, unpack};
@@ -136,15 +136,24 @@ pub(super) fn create_for(
     is_forced: bool,
     revision: Revision,
 ) -> Ruled<WorldId> {
-    let choose = |placer: &Placer, seats| {
-        let seats = placer.seats_on_offer().max(seats);
-        let voters = placer.voters_for_new_world(seats, bytes, &lost, revision);
-        match is_forced {
-            true => Ok(voters),
-            false => worlds::with_room(placer, voters),
-        }
-    };
+    let choose =
+        |placer: &Placer, seats| voters_for(placer, seats, (bytes, &lost, is_forced), revision);
     worlds::create(store, world, bytes, choose, revision)
+}
+
+/// Where a world goes that is about to be given so many bytes.
+pub(super) fn voters_for(
+    placer: &Placer,
+    seats: usize,
+    (bytes, lost, is_forced): (u64, &[u64], bool),
+    revision: Revision,
+) -> Ruled<Vec<NodeId>> {
+    let seats = placer.seats_on_offer().max(seats);
+    let voters = placer.voters_for_new_world(seats, bytes, lost, revision);
+    match is_forced {
+        true => Ok(voters),
+        false => worlds::with_room(placer, voters),
+    }
 }
 
 /// A name is part of a URL's path.

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The most voters that any world is meant to have. That is the directory's number, unless the cluster is growing.
-pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
+pub(crate) fn seats(tables: &Tables) -> Ruled<usize> {
     let mut seats = crate::placements(tables).map(|placement| placement.goal.len());
     let most = match seats.next() {
         Some(MAX_SEATS) => Some(MAX_SEATS),

@@ -121,6 +121,14 @@ impl Replicator {
         }
     }
 
+    /// A restore asks a gateway whether its worlds will fit.
+    fn share_free_bytes(&self, own: u64) {
+        let (process, peers) = (&self.host.process, &self.host.peers);
+        let others = (peers.linked()).filter_map(|it| Some((it, peers.memory(it)?.free_bytes)));
+        let all = others.chain([(process.config.node, own)]).collect();
+        *process.free_bytes.lock().expect("it is only assigned") = all;
+    }
+
     pub(crate) fn measure_fullness(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if now >= self.host.fullness.measure_at {
             let largest_sleeper = self.largest_sleeper_bytes();
@@ -160,6 +168,7 @@ impl Replicator {
                 free_bytes,
                 spare_bytes,
             });
+            self.share_free_bytes(free_bytes);
             let rounds = 1 + self.active.len() / COPIES_MEASURED_PER_RETRY;
             self.host.fullness.measure_at = now + config.tuning.peer_retry * rounds as u32;
         }

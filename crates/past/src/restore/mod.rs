@@ -14,6 +14,7 @@ mod lines;
 mod named;
 mod needed;
 mod objections;
+mod pending;
 mod record;
 mod recordings;
 mod refusal;
@@ -21,6 +22,7 @@ mod rule;
 mod search;
 mod selection;
 mod session;
+mod trial;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,10 +37,12 @@ pub use self::facts::{
 };
 pub use self::jobs::{Jobs, Serial, Work};
 pub use self::lines::last_settings_of_line;
+pub use self::pending::wanted_by;
 pub use self::recordings::Recordings;
 pub use self::refusal::{Failure, Objection, Reason, Refusal};
 pub use self::rule::Rule;
 use self::session::Session;
+pub use self::trial::Trial;
 use crate::Point;
 use crate::limits::{LEAST_USUAL_LAG, USUAL_LAG_INTERVALS};
 
@@ -75,7 +79,7 @@ pub struct Request {
 pub enum Scope {
     /// All that one cluster had.
     All {
-        /// These names stay pending. One that cannot be restored holds up no other.
+        /// These names stay pending. One that cannot be restored is given up, if the loss is accepted.
         except: BTreeSet<String>,
     },
     /// Each of these takes the place of the world that it comes from.

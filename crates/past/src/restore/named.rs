@@ -16,7 +16,9 @@ use super::objections::{Conflict, Proposal};
 use super::record::{self, Draft};
 use super::search::{Search, direct_needs};
 use super::session::Session;
-use super::{Failure, LifeId, Plan, Planned, Reason, Refusal, Rule, Standing, Wanted, Work, whole};
+use super::{
+    Failure, LifeId, Plan, Planned, Reason, Refusal, Rule, Standing, Wanted, Work, pending, whole,
+};
 use crate::{LEAST_SUCCESSOR_POSITION, Point};
 
 /// A world that is to be filled from a state that has been read.
@@ -117,25 +119,10 @@ fn at_point(session: &Session, life: &LifeId) -> Result<Arc<Standing>, Failure> 
     Ok(session.standing(life, at)?)
 }
 
-/// The state that a life's line is pending at, if that is of this life.
-fn as_pending(
-    session: &Session,
-    catalog: &Catalog,
-    wanted: &Wanted,
-) -> Option<Result<Target, Failure>> {
-    let tip = catalog
-        .ledger
-        .lines
-        .get(&catalog.line_of(wanted.from.nonce))?;
-    let is_pending = tip.life == wanted.from.nonce && catalog.pending.contains_key(&tip.line);
-    let place = tip.place().filter(|_| is_pending)?;
-    Some(Target::pending_at(session, catalog, wanted, place.position))
-}
-
 /// One cut serves every step. So a target that disagrees at the time that was asked for may still go back to where that
 /// cut has taken it.
 fn back_to_pending(session: &Session, catalog: &Catalog, target: &Target) -> Option<Target> {
-    let pending = as_pending(session, catalog, &target.wanted)?.ok()?;
+    let pending = pending::target_of(session, catalog, &target.wanted)?.ok()?;
     let (then, now, asked) = (&pending.standing, &target.standing, target.asked);
     let is_near =
         then.is_open && then.position < asked && now.time.since(then.time) <= session.margin;
@@ -145,7 +132,7 @@ fn back_to_pending(session: &Session, catalog: &Catalog, target: &Target) -> Opt
 fn read(session: &Session, catalog: &Catalog, wanted: &Wanted) -> Result<Target, Failure> {
     let (life, at) = (catalog.find(&wanted.from)?, session.request.at);
     if at == Point::End
-        && let Some(target) = as_pending(session, catalog, wanted)
+        && let Some(target) = pending::target_of(session, catalog, wanted)
     {
         return target;
     }

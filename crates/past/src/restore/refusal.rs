@@ -18,6 +18,8 @@ pub enum Refusal {
     Failed(BTreeMap<String, Failure>),
     /// These were not asked for, but the first restore of a lost cluster makes all of its worlds pending.
     OthersFailed(BTreeMap<String, Failure>),
+    /// These were excepted, and cannot wait to be restored later.
+    ExceptedFailed(BTreeMap<String, Failure>),
     /// These names are live, or are pending for other worlds.
     NamesTaken(Vec<String>),
     /// Each of these pairs is a world that was asked for, and another that stands in its place already.
@@ -158,10 +160,16 @@ impl fmt::Display for Refusal {
                  restored. To do without them, add --accept-loss:\n{}",
                 Self::Failed(all.clone())
             ),
+            Self::ExceptedFailed(all) => write!(
+                out,
+                "an excepted world waits to be restored later, and these could not be. Mend them and run this again. \
+                 To give them up, with their side of any message, add --accept-loss:\n{}",
+                Self::Failed(all.clone())
+            ),
             Self::NamesTaken(names) => write!(
                 out,
                 "a world that is live or waiting to be restored is never overwritten: {}. Add --replace, or choose a \
-                 new name with --as, or with --all name it in --except",
+                 new name with --as, or with --all name it in --except and add --accept-loss",
                 names.join(", ")
             ),
             Self::LinesLive(all) => {

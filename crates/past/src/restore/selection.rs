@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use reprise_directory::{
-    self as directory, Extent, KeptReceipts, Ledger, Life, Line, Place, Record, ReplacedCluster,
-    WholeCut,
+    self as directory, Extent, KeptReceipts, Ledger, Life, Line, Record, ReplacedCluster, WholeCut,
 };
 use reprise_types::{FoundingId, Position, Timestamp, WorldId};
 use reprise_world::limits::UNKNOWN_POSITIONS;
@@ -17,7 +16,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{Failure, LeftOut, LifeId, Plan, Refusal, Rule, Wanted, Work};
+use super::{Failure, LeftOut, LifeId, Plan, Refusal, Rule, Work, pending};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -78,7 +77,7 @@ impl<'a> Selection<'a> {
                 Some(it.asked.position),
             )
         });
-        let pending = pending_of(&selection.catalog)?.into_iter();
+        let pending = pending::all_wanted(&selection.catalog.ledger)?.into_iter();
         let wanted = Vec::from_iter(members.chain(pending.map(|it| (it.0, it.1, None))));
         let catalog = &selection.catalog;
         let found = session.map(Work::Replay, &wanted, |it| match it.2 {
@@ -344,18 +343,4 @@ fn listed_ledger(session: &Session, cut: &Cut, cluster: Option<FoundingId>) -> R
         worlds: lives.into_iter().collect(),
         ..Ledger::default()
     })
-}
-
-/// Each pending name, with the position that it is to be filled from.
-pub(super) fn pending_of(catalog: &Catalog) -> Result<Vec<(Wanted, Position)>> {
-    let wanted = |pending: &directory::PendingName| {
-        let Place { life, position } = catalog.ledger.source(pending);
-        let wanted = Wanted {
-            name: pending.name.clone(),
-            from: (&catalog.life(life)?).into(),
-            settings: pending.terms.0.clone(),
-        };
-        Ok((wanted, position))
-    };
-    catalog.ledger.pending.values().map(wanted).collect()
 }

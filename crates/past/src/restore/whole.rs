@@ -4,17 +4,15 @@
 //! anything in a cluster that has nothing of the source's. Anywhere else the cut only chooses the states, and they are
 //! checked as [named](super::named) worlds are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 
 use super::catalog::Catalog;
 use super::clusters::Source;
-use super::named::Target;
-use super::record::{self};
-use super::selection::{Selection, pending_of};
+use super::selection::Selection;
 use super::session::Session;
-use super::{Failure, LeftOut, Plan, Refusal, Wanted, Work};
+use super::{Failure, LeftOut, Plan, Refusal, Wanted, pending, record};
 use crate::Point;
 
 pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Result<Plan, Refusal> {
@@ -23,15 +21,13 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
     let catalog = catalog.transpose()?;
     let source = (request.listing.is_none()).then(|| Source::choose(session, request.at));
     let source = source.transpose()?;
-    let is_present = |it: &&Catalog| {
-        let is_own = (source.as_ref()).is_some_and(|own| own.cluster.id == it.ledger.cluster);
-        is_own && request.at == Point::End && it.replaced.is_empty()
-    };
-    if let Some(catalog) = catalog.as_ref().filter(is_present) {
-        if request.is_drill {
+    let only_resumes = |it: &&Catalog| pending::only_resumes(session, it, source.as_ref());
+    if let Some(catalog) = catalog.as_ref().filter(only_resumes) {
+        let is_own = |it: &Source| it.cluster.id == catalog.ledger.cluster;
+        if request.is_drill && source.as_ref().is_some_and(is_own) {
             Selection::find(session, source, request.at, &|it| except.contains(it))?;
         }
-        return fill_pending(session, catalog, except);
+        return pending::fill(session, catalog, except);
     }
 
     let covers = |name: &str| catalog.as_ref().is_none_or(|it| it.ledger.covers(name));
@@ -62,34 +58,15 @@ pub(super) fn restore_all(session: &Session, except: &BTreeSet<String>) -> Resul
         }
         Some(it) => selection.plan_beside(session, it, except)?,
     };
+    // A whole cut counts a world that it leaves out as deleted without its state, and no later restore can mend that.
+    let is_whole = catalog.is_none() || plan.record.as_ref().is_some_and(|it| it.cut.is_some());
+    if is_whole && !selection.dropped.is_empty() && !request.accepts_loss {
+        return Err(Refusal::ExceptedFailed(selection.dropped));
+    }
     let excepted = plan.worlds.extract_if(.., |it| except.contains(&it.name));
     (plan.left_out).extend(excepted.map(|it| (it.name, LeftOut::Pending)));
     plan.left_out.extend(selection.failures());
     Ok(plan)
-}
-
-/// The cluster's own present is in its ledger, which no archive is ahead of.
-fn fill_pending(
-    session: &Session,
-    catalog: &Catalog,
-    except: &BTreeSet<String>,
-) -> Result<Plan, Refusal> {
-    let (mut plan, mut failures) = (Plan::default(), BTreeMap::new());
-    let live = catalog.ledger.worlds.values();
-    (plan.left_out).extend(live.map(|it| (it.name.clone(), LeftOut::Live)));
-    let (excepted, wanted): (Vec<_>, Vec<_>) =
-        (pending_of(catalog)?.into_iter()).partition(|it| except.contains(&it.0.name));
-    (plan.left_out).extend(excepted.into_iter().map(|it| (it.0.name, LeftOut::Pending)));
-    let targets = session.map(Work::Replay, &wanted, |it| {
-        Target::pending_at(session, catalog, &it.0, it.1)
-    });
-    for ((wanted, _), target) in wanted.into_iter().zip(targets) {
-        match target {
-            Ok(target) => plan.worlds.push(target.planned()),
-            Err(failure) => _ = failures.insert(wanted.name, failure),
-        }
-    }
-    Refusal::unless_empty(failures).map(|()| plan)
 }
 
 /// The plan whose record makes all the worlds of a lost cluster pending, if these are the first of it to be restored, and the

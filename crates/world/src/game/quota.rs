@@ -14,7 +14,7 @@ use reprise_types::{
 use super::Game;
 use crate::clock::Clock;
 use crate::limits::{
-    FREE_INDEX_BYTES, FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES, QUOTA_LEEWAY_DIVISOR,
+    FREE_INDEX_BYTES, FREE_OUTSIDE_BYTES, MAX_OUTBOX_BYTES, NO_ROOM, QUOTA_LEEWAY_DIVISOR,
     QUOTA_PER_OLD_DELIVERY_BYTE, QUOTA_PER_OUTBOX_BYTE,
 };
 
@@ -272,8 +272,6 @@ fn over(quota_bytes: u64) -> Failure {
 fn no_room() -> Failure {
     Failure {
         kind: FailureKind::OutOfMemory,
-        message: "a node that holds this world is nearly full, so the world cannot grow; delete \
-                  some rows or worlds, or add a node"
-            .to_owned(),
+        message: NO_ROOM.to_owned(),
     }
 }

@@ -230,6 +230,11 @@ impl Outside {
         });
     }
 
+    pub(crate) fn prepare_for_staging(&mut self, is_sure: bool) {
+        self.lineage.may_be_fork |= !is_sure;
+        (self.bequest.iter_mut()).for_each(|it| it.is_fork |= is_sure);
+    }
+
     pub(crate) fn take_provenance(&mut self, provenance: Provenance) {
         (self.lineage.is_fork, self.lineage.may_be_fork) = (provenance.is_fork, false);
         if !planted("restores-leave-messages-in-doubt") {

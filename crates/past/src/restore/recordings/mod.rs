@@ -4,6 +4,7 @@
 //! of a restore does not grow with the worlds that have ended.
 
 mod answers;
+mod bare;
 mod fixed;
 mod hearing;
 mod kept;
@@ -147,6 +148,11 @@ impl Recordings {
             Unrecorded::Unpublished(position)
         );
         Ok(state)
+    }
+
+    /// Takes back a [state](Self::state) that has only been looked at.
+    pub fn keep(&self, life: &LifeId, state: State) {
+        lock(&self.kept).put(life.nonce, state, self.keep_bytes);
     }
 
     fn past(&self, recording: Box<dyn Recording>) -> Past {

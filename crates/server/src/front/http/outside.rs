@@ -19,6 +19,13 @@ pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<Re
                 key: None,
             });
         }
+        ("PUT", ["secrets", it, "sealed"]) => {
+            let (name, sealed) = (name(it)?, body(http, 2 * MAX_SETTING_BYTES).await?);
+            return Ok(RequestKind::Outside {
+                request: OutsideRequest::SealedSecret(name, sealed.into()),
+                key: idempotency_key(http)?,
+            });
+        }
         ("PUT" | "DELETE", ["outbox", "hold"]) => Order::Hold(method == "PUT"),
         ("POST", ["outbox", "retry"]) => Order::RetryFailed(ids(http).await?),
         ("POST", ["outbox", "drop"]) => Order::DropFailed(ids(http).await?),

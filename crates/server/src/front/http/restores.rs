@@ -2,11 +2,12 @@
 
 use reprise_directory::{Place, RECORD_PART_BYTES};
 use reprise_node::{FleetRequest, RecoveryRequest, RequestKind, RestoreRequest};
-use reprise_types::{Error, Position, WorldNonce};
+use reprise_types::{Error, Position, WorldNonce, wire};
 
 use super::HttpRequest;
 use super::options::{flag, malformed, parameter};
 use super::routes::{body, unknown_path};
+use crate::limits::{MAX_RESTORE_BYTES, MAX_RESTORE_PARTS};
 
 /// A request under `/v1/restores`.
 pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
@@ -17,6 +18,12 @@ pub(super) async fn request(http: &mut HttpRequest, steps: &[&str]) -> Result<Re
     Ok(RequestKind::Restores(
         match (http.method().clone().as_str(), steps) {
             ("GET", []) => RestoreRequest::Ledger,
+            ("GET", ["allowance"]) => RestoreRequest::Allowance,
+            ("POST", ["allowance", "room"]) => {
+                let request =
+                    wire::decode_within(&body(http, MAX_RESTORE_BYTES).await?, MAX_RESTORE_PARTS);
+                RestoreRequest::Room(request.map_err(|_| malformed("use `reprise restore`"))?)
+            }
             ("POST", ["archived"]) => RestoreRequest::AwaitArchive,
             ("PUT", [restore, "parts", index]) => RestoreRequest::Stage {
                 restore: id(restore)?,

@@ -1,0 +1,220 @@
+//! Who may enter a restored world, and on what terms it makes matches. Every form of restore decides that here.
+//!
+//! An earlier time undoes play, and not what the operator has decided since. So a new world is closed if the one that it
+//! comes from is, or the last that had its name. If that one is of its own line, its terms and its quota stand too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use reprise_archive::Archive;
+use reprise_directory::Ledger;
+use reprise_past::restore::{Facts, LifeId, Plan};
+use reprise_types::settings::WorldSettings;
+
+use super::choice::{Origin, id_of, line_of};
+use super::directory::unless_gone;
+use super::jobs::{REQUESTS, side_by_side};
+use super::restore::Restore;
+use super::settings;
+use super::site::Site;
+use super::transfer::is_live;
+use crate::past::lives::Lineage;
+
+/// The last world that had a name.
+struct Namesake {
+    settings: WorldSettings,
+    /// Whether the new world goes on from it, or from one of its forebears.
+    is_of_the_line: bool,
+}
+
+/// Gives their terms to the worlds of a plan, and to the names that its record leaves pending. Returns what the live or
+/// pending worlds have now whose names it takes.
+pub(super) fn settle(
+    flags: &Restore,
+    site: &Site,
+    facts: &dyn Facts,
+    plan: &mut Plan,
+) -> Result<BTreeMap<String, WorldSettings>> {
+    let present = present_namesakes(flags, site, plan)?;
+    let mut worlds = BTreeMap::new();
+    if let Some(record) = &plan.record {
+        let tips = BTreeMap::from_iter(record.lines.iter().map(|it| (it.line, it.life)));
+        let lives = BTreeMap::from_iter(record.lives.iter().map(|it| (it.nonce, it)));
+        // A restore by name may make a whole cluster pending, and the others then stay as that cluster left them.
+        for it in record.pending.iter().filter(|_| flags.all) {
+            let from = lives.get(&tips[&it.line]).map(|it| LifeId::from(*it));
+            worlds.extend(from.map(|from| (it.name.clone(), (from, it.terms.0.clone()))));
+        }
+    }
+    let planned = plan.worlds.iter();
+    worlds.extend(planned.map(|it| (it.name.clone(), (it.from.clone(), it.settings.clone()))));
+
+    let ledger = site.ledger.as_ref();
+    let decided = side_by_side(worlds, flags.jobs, |(name, (from, own))| {
+        let line = || line_of(ledger, facts, &from);
+        let (own, namesake) = match present.get(&name).cloned() {
+            Some((_, recorded)) if plan.record.is_none() => (recorded, None),
+            Some((its_line, settings)) => {
+                let is_of_the_line = its_line == line()?;
+                (
+                    own,
+                    Some(Namesake {
+                        settings,
+                        is_of_the_line,
+                    }),
+                )
+            }
+            // A directory at its end has the last word on each of its worlds.
+            None if flags.all && !flags.chooses_state() => (own, None),
+            None => {
+                let is_of_the_line =
+                    |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
+                let namesake = archived_namesake(flags, (&name, &from, &own), is_of_the_line)?;
+                (own, namesake)
+            }
+        };
+        Ok((name, decide(flags, own, namesake)))
+    })?;
+
+    let decided = BTreeMap::from_iter(decided);
+    for world in &mut plan.worlds {
+        world.settings = decided[&world.name].clone();
+    }
+    for pending in plan.record.iter_mut().flat_map(|it| &mut it.pending) {
+        pending.terms.0 = decided
+            .get(&pending.name)
+            .unwrap_or(&pending.terms.0)
+            .clone();
+    }
+    Ok(BTreeMap::from_iter(
+        present.into_iter().map(|(name, it)| (name, it.1)),
+    ))
+}
+
+/// The terms of a copy. It is closed too if its original is closed now.
+pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings> {
+    let (old, new) = (&*origin.life.name, flags.new_name(&origin.life.name));
+    let own = origin.settings_as(new);
+    for name in [new, old].into_iter().filter(|_| flags.has_cluster()) {
+        let settings = match settings::of(&flags.named(name)) {
+            // A token need not be for the old name, which may be another tenant's in this cluster.
+            Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => continue,
+            settings => settings?,
+        };
+        let Some(testers) = &settings.testers else {
+            continue;
+        };
+        // A copy that was cut short may have been made, and not yet been given its testers.
+        if name == old
+            || !testers.is_empty()
+            || own.testers.is_none()
+            || is_live(&flags.named(new))?
+        {
+            let is_of_the_line = false;
+            return Ok(decide(
+                flags,
+                own,
+                Some(Namesake {
+                    settings,
+                    is_of_the_line,
+                }),
+            ));
+        }
+    }
+    let namesake = archived_namesake(flags, (new, &origin.life, &own), |_| Ok(false))?;
+    Ok(decide(flags, own, namesake))
+}
+
+/// `own` is what the life that it comes from had.
+fn decide(flags: &Restore, mut own: WorldSettings, namesake: Option<Namesake>) -> WorldSettings {
+    if let Some(Namesake {
+        settings,
+        is_of_the_line,
+    }) = namesake
+    {
+        own.testers = settings.testers.or(own.testers);
+        if is_of_the_line {
+            own.template = settings.template;
+            own.quota_bytes = settings.quota_bytes.or(own.quota_bytes);
+        }
+    }
+    if let Some(access) = flags.access() {
+        own.testers = access.testers();
+    }
+    own
+}
+
+/// The line and the settings of each live or pending world whose name the plan takes.
+fn present_namesakes(
+    flags: &Restore,
+    site: &Site,
+    plan: &Plan,
+) -> Result<BTreeMap<String, (u64, WorldSettings)>> {
+    let pending = plan
+        .record
+        .iter()
+        .flat_map(|it| &it.pending)
+        .map(|it| &it.name);
+    let names = BTreeSet::from_iter(plan.worlds.iter().map(|it| &it.name).chain(pending));
+    let listed = site.replaced.iter().chain(&site.empty);
+    let listed = side_by_side(
+        listed.filter(|it| names.contains(&it.name)),
+        REQUESTS,
+        |life| {
+            let settings = unless_gone(settings::of(&flags.world_of(life)).map_err(Into::into))?;
+            Ok(settings.map(|it| (life.name.clone(), (life.line, it))))
+        },
+    )?;
+    let pending = site
+        .ledger
+        .iter()
+        .flat_map(|it: &Ledger| it.pending.values());
+    let pending = pending.filter(|it| names.contains(&it.name));
+    let pending = pending.map(|it| (it.name.clone(), (it.line, it.terms.0.clone())));
+    Ok(pending.chain(listed.into_iter().flatten()).collect())
+}
+
+/// Once a name's last world has been deleted or lost, only the archive knows of it. There is none if it would change
+/// nothing.
+fn archived_namesake(
+    flags: &Restore,
+    (name, from, own): (&str, &LifeId, &WorldSettings),
+    is_of_the_line: impl Fn(&LifeId) -> Result<bool>,
+) -> Result<Option<Namesake>> {
+    // A folder has said what its world had, and the archive may be what has failed.
+    if flags.source.is_folder() && name == from.name {
+        return Ok(None);
+    }
+    let read = || {
+        let lives = flags.source.lives(name)?;
+        let all = lives.iter().map(Archive::settings);
+        let differs = |it: &WorldSettings| {
+            it.testers.is_some() && it.testers != own.testers
+                || it.template != own.template
+                || it.quota_bytes.is_some_and(|it| Some(it) != own.quota_bytes)
+        };
+        if !all.collect::<Result<Vec<_>, _>>()?.iter().any(differs) {
+            return Ok(None);
+        }
+        let lineage = Lineage::of(name, &lives)?;
+        let last = lineage.worlds.last().map(|it| it.present());
+        let Some(last) = last.or(lineage.unopened.last()) else {
+            return Ok(None);
+        };
+        // A life that has only just begun may have yet to say what its terms are.
+        let has_terms = last.settings_stamp()?.is_some();
+        anyhow::Ok(Some(Namesake {
+            settings: last.settings()?,
+            is_of_the_line: has_terms && is_of_the_line(&id_of(name, last))?,
+        }))
+    };
+    match read() {
+        Err(error) if flags.access().is_some() || own.testers.is_some() => {
+            eprintln!("note: `{name}` keeps the terms of the life that it comes from: {error:#}");
+            Ok(None)
+        }
+        namesake => namesake.with_context(|| {
+            format!("cannot tell whether the last `{name}` was closed; give --open or --closed")
+        }),
+    }
+}

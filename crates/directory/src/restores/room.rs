@@ -1,0 +1,109 @@
+//! Whether the nodes would hold the worlds of a restore, once those that it replaces had gone.
+//!
+//! Each is placed as its filling would place it. The directory's weights are coarse and count sleeping worlds too, so the
+//! room itself is what each node last said that it had left.
+
+use std::collections::BTreeMap;
+
+use reprise_store::Tables;
+use reprise_types::limits::{LEAST_CAP_BYTES, WORLD_BYTES_PER_FREE_BYTE};
+use reprise_types::{NodeId, Revision, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::placer::Placer;
+use crate::rules::{Refusal, Ruled, voters_for};
+use crate::{Burden, Placement, Weight};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RoomRequest {
+    /// The worlds that make way, each with its size if that is known.
+    pub leaving: Vec<(WorldId, Option<u64>)>,
+    /// The worlds that are to be filled.
+    pub arriving: Vec<Arrival>,
+    /// Whether those must all fit at once. Otherwise each must fit by itself.
+    pub is_together: bool,
+}
+
+/// One world that is to be filled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Its name.
+    pub name: String,
+    /// What its quota will count.
+    pub bytes: u64,
+    /// Whether it is created even on nodes that are crammed.
+    pub is_forced: bool,
+}
+
+impl RoomRequest {
+    /// Says which world would not fit. A node that has no entry in `free_bytes` is down, and holds up no filling.
+    pub fn check(
+        &self,
+        tables: &Tables,
+        mut free_bytes: BTreeMap<NodeId, u64>,
+        lost_disks: &[u64],
+        revision: Revision,
+    ) -> Result<(), String> {
+        let mut placer = Placer::of(tables);
+        for (&world, bytes) in BTreeMap::from_iter(self.leaving.iter().map(|it| (&it.0, it.1))) {
+            let Some(placement) = crate::placement(tables, world) else {
+                continue;
+            };
+            placer.account(&placement, Burden::put_down);
+            for node in &placement.goal {
+                let bytes = bytes.unwrap_or(placement.weight.bytes);
+                (free_bytes.entry(*node)).and_modify(|it| *it = it.saturating_add(bytes));
+            }
+        }
+
+        let seats = crate::rules::seats(tables).map_err(|it| it.0)?;
+        for world in &self.arriving {
+            let wanted = (world.bytes, lost_disks, world.is_forced);
+            let goal = voters_for(&placer, seats, wanted, revision)
+                .and_then(|goal| world.check_fit(&placer, goal, &free_bytes))
+                .map_err(|it| format!("there is no room for `{:.64}`: {}", world.name, it.0))?;
+            if self.is_together {
+                for node in &goal {
+                    (free_bytes.entry(*node)).and_modify(|it| *it = it.saturating_sub(world.bytes));
+                }
+                let weight = Weight {
+                    bytes: world.bytes,
+                    work_us_per_s: 0,
+                };
+                let placement = Placement {
+                    goal,
+                    weight,
+                    ..Placement::default()
+                };
+                placer.account(&placement, Burden::take_on);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Arrival {
+    /// Fails if it would be capped on these nodes before it had all of its rows.
+    fn check_fit(
+        &self,
+        placer: &Placer,
+        goal: Vec<NodeId>,
+        free_bytes: &BTreeMap<NodeId, u64>,
+    ) -> Ruled<Vec<NodeId>> {
+        let needed = (self.bytes).saturating_add(self.bytes / WORLD_BYTES_PER_FREE_BYTE);
+        let fullest = (goal
+            .iter()
+            .filter_map(|it| Some((*free_bytes.get(it)?, it))))
+        .min();
+        match fullest.filter(|it| self.bytes > LEAST_CAP_BYTES && it.0 < needed) {
+            None => Ok(goal),
+            Some((free, node)) => Err(Refusal(format!(
+                "it needs {} MiB, and node `{}` would have {} MiB left; add a node, or delete a world",
+                needed.div_ceil(1 << 20),
+                placer.nodes[node].row.name,
+                free >> 20
+            ))),
+        }
+    }
+}
