@@ -35,6 +35,23 @@ pub enum ArchiveError {
 }
 
 impl ArchiveError {
+    /// Whether the store failed to answer, which says nothing of what it has.
+    pub fn may_pass(&self) -> bool {
+        match self {
+            Self::Io { .. } => true,
+            Self::Snapshot(error) => Self::may_snapshot_pass(error),
+            _ => false,
+        }
+    }
+
+    /// The same for the reading of a snapshot, whose files may be an archive's.
+    pub fn may_snapshot_pass(error: &SnapshotError) -> bool {
+        let SnapshotError::Io { error, .. } = error else {
+            return false;
+        };
+        (error.get_ref().and_then(|it| it.downcast_ref())).is_none_or(Self::may_pass)
+    }
+
     pub(crate) fn damaged(file: &str, problem: impl ToString) -> Self {
         Self::Damaged {
             file: file.into(),

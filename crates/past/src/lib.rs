@@ -7,6 +7,7 @@
 mod abridging;
 mod bisect;
 mod crossings;
+mod failure;
 mod feed;
 mod history;
 mod history_event;
@@ -31,6 +32,7 @@ use reprise_types::{Position, Schema, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
+pub use self::failure::{cause_of, is_poison, may_pass};
 pub use self::feed::{Commit, Feed, ForeignPosition, MissingTable};
 pub use self::history::{Filter, Page, RowPattern};
 pub use self::history_event::HistoryEvent;

@@ -2,8 +2,18 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use anyhow::{Result, bail};
-use reprise_types::{LogIndex, WorldId, whereabouts};
+use anyhow::Result;
+use reprise_types::{LogIndex, Position, WorldId, whereabouts};
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the input at position {position} trips a fault in this program; `{flag} {}` gives the world before it",
+    position.0.saturating_sub(1)
+)]
+pub(crate) struct Poison {
+    position: Position,
+    flag: String,
+}
 
 /// Turns the panic of an input into an error. The `flag` is how the command is told where to stop.
 pub fn guarded<T>(flag: &str, replay: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -15,10 +25,7 @@ pub fn guarded<T>(flag: &str, replay: impl FnOnce() -> Result<T>) -> Result<T> {
         let Some(position) = culprit else {
             resume_unwind(panic)
         };
-        let before = position.0.saturating_sub(1);
-        bail!(
-            "the input at position {position} trips a fault in this program; `{flag} {before}` gives \
-             the world before it"
-        )
+        let flag = flag.to_owned();
+        Err(Poison { position, flag }.into())
     })
 }

@@ -198,6 +198,7 @@ impl<'a> Catalog<'a> {
             let directory = self
                 .session
                 .directory(life.cluster, Point::End)?
+                .state()
                 .context("it has none")?;
             Ok(Arc::new(Ledger::of(&directory.tables, life.cluster)))
         });

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_directory::{Ledger, ReplacedCluster};
-use reprise_types::{FoundingId, Position, Timestamp, WorldId};
+use reprise_types::{FoundingId, Timestamp, WorldId};
 
 use super::session::Session;
-use super::{ClusterFacts, Directory, Refusal};
+use super::{ClusterFacts, Directory, DirectoryAt, Refusal};
 use crate::Point;
 
 /// A cluster, and its directory at some point.
@@ -52,7 +52,7 @@ impl Source {
         let unknown = || Refusal::Archive(format!("the archive has no cluster {id}"));
         let cluster = Some(cluster.ok_or_else(unknown)?).filter(|it| it.has_directory);
         let cluster = cluster.ok_or(Refusal::NoDirectory)?;
-        let directory = session.directory(id, at)?.ok_or(Refusal::NoDirectory)?;
+        let directory = (session.directory(id, at)?.state()).ok_or(Refusal::NoDirectory)?;
         Ok(Self::new(cluster, directory))
     }
 
@@ -111,17 +111,20 @@ impl Survey {
                 continue;
             }
             let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
-            match directory.transpose().map(Option::flatten) {
-                Ok(Some(directory)) => {
+            match directory.unwrap_or(Ok(DirectoryAt::BeforeRevision8)) {
+                Ok(DirectoryAt::State(directory)) => {
                     let source = Source::new(cluster, directory);
                     replaced.add(&source.ledger.replaced);
                     if source.ledger.newest > WorldId::DIRECTORY || source.ledger.generation > 0 {
                         survey.begun.push(source);
-                    } else if source.directory.position > Position(0) {
+                    } else {
                         survey.founded.push(cluster);
                     }
                 }
-                Ok(None) => survey.unrecorded.push(cluster),
+                Ok(DirectoryAt::NotFounded) => {}
+                Ok(DirectoryAt::Pruned(_) | DirectoryAt::BeforeRevision8) => {
+                    survey.unrecorded.push(cluster)
+                }
                 Err(error) => survey.unreadable.push((cluster, error)),
             }
         }

@@ -252,7 +252,7 @@ impl Attempt<'_> {
         }
         let earliest = Point::Time(point - self.search.limit - MAX_CLOCK_SKEW);
         let then = self.session.directory(source.cluster.id, earliest);
-        let Some(then) = then.map_err(|it| Refusal::of(DIRECTORY, it))? else {
+        let Some(then) = then.map_err(|it| Refusal::of(DIRECTORY, it))?.state() else {
             return Ok(());
         };
         let is_beyond = |it: &Heard| {

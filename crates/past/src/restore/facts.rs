@@ -1,6 +1,7 @@
 //! All that the planner asks of an archive. [`Recordings`](super::Recordings) answers by replaying one, and a model from memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -87,6 +88,19 @@ pub struct Directory {
     pub tables: Tables,
 }
 
+/// What an archive says of a cluster's directory at some point.
+#[derive(Clone)]
+pub enum DirectoryAt {
+    /// It was this.
+    State(Arc<Directory>),
+    /// Its log had not begun, so the cluster had no world.
+    NotFounded,
+    /// The archive has had that state, and now goes back only to this time. Nothing says which worlds there were.
+    Pruned(Timestamp),
+    /// It was not archived yet, or did not yet record restores. Only then may a listing of the folders stand in for it.
+    BeforeRevision8,
+}
+
 /// Where a life began.
 #[derive(Clone, Copy, Debug)]
 pub struct Birth {
@@ -126,9 +140,8 @@ pub trait Facts: Sync {
     fn archive_interval(&self) -> Result<Duration>;
     /// How far a cluster's heartbeats have gone on since [`clusters`](Self::clusters) read them. Only this answer changes.
     fn progress(&self, cluster: FoundingId) -> Result<Duration>;
-    /// A cluster's directory at a point. It is `None` if the recording does not go back so far, or the directory did
-    /// not yet record restores.
-    fn directory(&self, cluster: FoundingId, at: Point) -> Result<Option<Directory>>;
+    /// A cluster's directory at a point.
+    fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt>;
     /// The last world that it had listed by a time, or by the start of its recording if that is later.
     fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId>;
     /// Its last state before `end` in which no deleted world had heard from one of these beyond that position.
@@ -173,6 +186,16 @@ pub trait Facts: Sync {
     ) -> Result<Dealings>;
     /// The life at its end.
     fn final_state(&self, life: &LifeId) -> Result<FinalState>;
+}
+
+impl DirectoryAt {
+    /// For a caller to which it is no matter why there is none.
+    pub fn state(self) -> Option<Arc<Directory>> {
+        match self {
+            Self::State(directory) => Some(directory),
+            Self::NotFounded | Self::Pruned(_) | Self::BeforeRevision8 => None,
+        }
+    }
 }
 
 impl Ending {

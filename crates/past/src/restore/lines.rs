@@ -34,7 +34,7 @@ pub fn last_settings_of_line(
     {
         let directory = (facts.directory(cluster.id, Point::End))
             .with_context(|| format!("cannot read the directory of cluster {}", cluster.id))?;
-        let Some(tables) = directory.map(|it| it.tables) else {
+        let Some(tables) = directory.state().map(|it| it.tables.clone()) else {
             continue;
         };
         let ledger = Ledger::of(&tables, cluster.id);

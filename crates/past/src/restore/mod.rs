@@ -31,7 +31,8 @@ use reprise_types::settings::WorldSettings;
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 
 pub use self::facts::{
-    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
+    Birth, Bounds, ClusterFacts, Directory, DirectoryAt, Ending, Facts, FinalState, LifeId,
+    Rollback, Standing,
 };
 pub use self::jobs::{Jobs, Serial, Work};
 pub use self::lines::last_settings_of_line;

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp};
 use reprise_world::outside::{Dealings, END};
 
-use super::{Directory, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs};
+use super::{
+    DirectoryAt, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs,
+};
 use crate::Point;
+use crate::failure::SharedError;
 
 pub(super) struct Session<'a> {
     pub facts: &'a dyn Facts,
@@ -19,7 +22,7 @@ pub(super) struct Session<'a> {
     jobs: &'a dyn Jobs,
     /// The last entry that each fenced world may run, by nonce.
     fences: BTreeMap<u64, LogIndex>,
-    directories: Memo<(FoundingId, Point), Option<Arc<Directory>>>,
+    directories: Memo<(FoundingId, Point), DirectoryAt>,
     endings: Memo<u64, Ending>,
     openings: Memo<u64, bool>,
     standings: Memo<(u64, Point), Arc<Standing>>,
@@ -29,7 +32,7 @@ pub(super) struct Session<'a> {
 /// Answers that are each worked out once, however many jobs ask at the same time.
 pub(super) struct Memo<K, V>(Mutex<BTreeMap<K, Arc<Answer<V>>>>);
 
-type Answer<V> = OnceLock<Result<V, String>>;
+type Answer<V> = OnceLock<Result<V, SharedError>>;
 
 impl<K, V> Default for Memo<K, V> {
     fn default() -> Self {
@@ -40,8 +43,8 @@ impl<K, V> Default for Memo<K, V> {
 impl<K: Ord, V: Clone> Memo<K, V> {
     pub(super) fn get(&self, key: K, find: impl FnOnce() -> Result<V>) -> Result<V> {
         let cell = Arc::clone(self.cells().entry(key).or_default());
-        let answer = cell.get_or_init(|| find().map_err(|it| format!("{it:#}")));
-        answer.clone().map_err(|it| anyhow!(it))
+        let answer = cell.get_or_init(|| find().map_err(SharedError::from));
+        Ok(answer.clone()?)
     }
 
     pub(super) fn peek(&self, key: &K) -> Option<V> {
@@ -96,12 +99,8 @@ impl<'a> Session<'a> {
         jobs::map(self.jobs, work, items, job)
     }
 
-    pub(super) fn directory(
-        &self,
-        cluster: FoundingId,
-        at: Point,
-    ) -> Result<Option<Arc<Directory>>> {
-        let find = || Ok(self.facts.directory(cluster, at)?.map(Arc::new));
+    pub(super) fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
+        let find = || self.facts.directory(cluster, at);
         self.directories.get((cluster, at), find)
     }
 

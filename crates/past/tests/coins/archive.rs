@@ -1,15 +1,16 @@
 //! What the model's archive tells the planner. Its heartbeats are ideal, and it counts what it is asked.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reprise_directory::{heard_by_deleted, newest_world};
 use reprise_past::Point;
 use reprise_past::restore::{
-    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
+    Birth, Bounds, ClusterFacts, Directory, DirectoryAt, Ending, Facts, FinalState, LifeId,
+    Rollback, Standing,
 };
 use reprise_types::{FoundingId, LogIndex, Position, Timestamp, WorldId};
 use reprise_world::outside::{Dealing, Dealings};
@@ -113,19 +114,25 @@ impl Facts for Archive<'_> {
         Ok(Duration::ZERO)
     }
 
-    fn directory(&self, cluster: FoundingId, at: Point) -> Result<Option<Directory>> {
+    fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
         let cluster = self.cluster(cluster);
         let is_in = |it: &(i64, _)| at.time().is_none_or(|time| timestamp(it.0) <= time);
         let position = cluster.log[1..=cluster.archived].partition_point(is_in);
-        Ok((position >= cluster.floor).then(|| self.directory_at(cluster, position)))
+        Ok(match position {
+            _ if position < cluster.floor => {
+                DirectoryAt::Pruned(timestamp(cluster.log[cluster.floor].0))
+            }
+            0 => DirectoryAt::NotFounded,
+            _ => DirectoryAt::State(Arc::new(self.directory_at(cluster, position))),
+        })
     }
 
     fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
         let own = self.cluster(cluster);
-        let state = self.directory(cluster, Point::Time(time))?;
+        let state = self.directory(cluster, Point::Time(time))?.state();
         Ok(newest_world(
             &state
-                .unwrap_or_else(|| self.directory_at(own, own.floor))
+                .unwrap_or_else(|| Arc::new(self.directory_at(own, own.floor)))
                 .tables,
         ))
     }

@@ -1,6 +1,7 @@
 //! The answer to each of the planner's questions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,7 +14,8 @@ use reprise_world::outside::Dealings;
 use super::fixed::FixedArchive;
 use super::life::guarded;
 use crate::restore::{
-    Birth, Bounds, ClusterFacts, Directory, Ending, Facts, FinalState, LifeId, Rollback, Standing,
+    Birth, Bounds, ClusterFacts, Directory, DirectoryAt, Ending, Facts, FinalState, LifeId,
+    Rollback, Standing,
 };
 use crate::{Point, Unrecorded};
 
@@ -24,6 +26,19 @@ fn directory_of(world: &World) -> Directory {
         position: world.position(),
         time: world.time(),
         tables: world.tables().clone(),
+    }
+}
+
+impl Recordings {
+    /// Why a directory's recording does not go back to a time. Its birth is when its copies began to archive it.
+    fn before_start(&self, id: &LifeId, time: Timestamp) -> Result<DirectoryAt> {
+        if self.birth(id)?.and_then(|it| it.time) > Some(time) {
+            return Ok(DirectoryAt::BeforeRevision8);
+        }
+        let life = self.life(id)?;
+        let oldest = life.eras.iter().filter_map(|it| it.0.snapshots.first());
+        let start = oldest.map(|it| it.time).find(|it| *it > time);
+        Ok(DirectoryAt::Pruned(start.unwrap_or(time)))
     }
 }
 
@@ -57,24 +72,30 @@ impl Facts for Recordings {
         Ok(times.map_or(Duration::ZERO, |(now, then)| now.since(then)))
     }
 
-    fn directory(&self, cluster: FoundingId, at: Point) -> Result<Option<Directory>> {
-        let world = match self.life(&LifeId::directory(cluster))?.state(at) {
-            Err(it) if matches!(it.downcast_ref(), Some(Unrecorded::Earlier(_))) => {
-                return Ok(None);
+    fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
+        let id = LifeId::directory(cluster);
+        let world = match self.life(&id)?.state(at) {
+            Err(error) => {
+                return match (error.downcast_ref(), at.time()) {
+                    (Some(Unrecorded::Earlier(_)), Some(time)) => self.before_start(&id, time),
+                    _ => Err(error),
+                };
             }
-            state => state?.world,
+            Ok(state) => state.world,
         };
-        if Features::at(world.revision()).records_restores {
-            return Ok(Some(directory_of(&world)));
+        let mut directory = directory_of(&world);
+        if directory.position == Position(0) {
+            return Ok(DirectoryAt::NotFounded);
         }
-        // One that has never listed a world has nothing to record, but it lacks the tables for that.
-        let is_blank = reprise_directory::newest_world(world.tables()) == WorldId::DIRECTORY;
-        Ok(is_blank.then(|| Directory {
-            tables: reprise_store::Store::new(reprise_directory::schema())
-                .tables()
-                .clone(),
-            ..directory_of(&world)
-        }))
+        if !Features::at(world.revision()).records_restores {
+            if reprise_directory::newest_world(world.tables()) != WorldId::DIRECTORY {
+                return Ok(DirectoryAt::BeforeRevision8);
+            }
+            // One that has never listed a world has nothing to record, but it lacks the tables for that.
+            let blank = reprise_store::Store::new(reprise_directory::schema());
+            directory.tables = blank.tables().clone();
+        }
+        Ok(DirectoryAt::State(Arc::new(directory)))
     }
 
     fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
