@@ -162,8 +162,9 @@ impl<'a> Planner<'a> {
         if flags.replace {
             ensure!(refusal == Refusal::NoDirectory, refusal);
             anyhow::bail!(
-                "{refusal}, so nothing has been replaced. If the cluster had yet to reach revision 8 by then, restore \
-                 into an empty cluster, or name the worlds with --world and --with. Otherwise give a later --at"
+                "no directory in the archive has a world at that point, so nothing has been replaced; `reprise backups` \
+                 shows the times that it has. For a time before revision 8, restore into an empty cluster, or name the \
+                 worlds with --world and --with"
             );
         }
         let lister = Lister {

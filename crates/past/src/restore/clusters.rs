@@ -31,9 +31,10 @@ pub(super) struct Survey {
     pub begun: Vec<Source>,
     /// They had been founded, and no more.
     founded: Vec<ClusterFacts>,
-    /// No directory says.
+    /// They had yet to archive a directory.
     unrecorded: Vec<ClusterFacts>,
-    unreadable: Vec<(ClusterFacts, anyhow::Error)>,
+    /// Their directories are damaged, or no longer go back so far.
+    unreadable: Vec<(ClusterFacts, Refusal)>,
 }
 
 impl Source {
@@ -50,10 +51,19 @@ impl Source {
     pub(super) fn of(session: &Session, id: FoundingId, at: Point) -> Result<Self, Refusal> {
         let cluster = (session.facts.clusters()?.into_iter()).find(|it| it.id == id);
         let unknown = || Refusal::Archive(format!("the archive has no cluster {id}"));
-        let cluster = Some(cluster.ok_or_else(unknown)?).filter(|it| it.has_directory);
-        let cluster = cluster.ok_or(Refusal::NoDirectory)?;
-        let directory = (session.directory(id, at)?.state()).ok_or(Refusal::NoDirectory)?;
-        Ok(Self::new(cluster, directory))
+        Self::read(session, cluster.ok_or_else(unknown)?, at)?.ok_or(Refusal::NoDirectory)
+    }
+
+    /// There is none if the cluster had yet to be founded.
+    fn read(session: &Session, cluster: ClusterFacts, at: Point) -> Result<Option<Self>, Refusal> {
+        let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
+        match directory.unwrap_or(Ok(DirectoryAt::BeforeRevision8)) {
+            Ok(DirectoryAt::State(directory)) => Ok(Some(Self::new(cluster, directory))),
+            Ok(DirectoryAt::NotFounded) => Ok(None),
+            Ok(DirectoryAt::BeforeRevision8) => Err(Refusal::NoDirectory),
+            Ok(DirectoryAt::Pruned(_)) => Err(Refusal::PrunedDirectory(cluster.id)),
+            Err(error) => Err(Refusal::DamagedDirectory(cluster.id, format!("{error:#}"))),
+        }
     }
 
     /// The cluster that the request is for.
@@ -72,12 +82,8 @@ impl Source {
         }
         let mut survey = Survey::at(session, at)?;
         survey.begun.retain(|it| Some(it.cluster.id) != but);
-        if let Some((cluster, error)) = survey.unreadable.pop() {
-            let advice = format!(
-                "cannot read the directory of cluster {}; to restore from another, give --cluster",
-                cluster.id
-            );
-            return Err(error.context(advice).into());
+        if let Some((_, refusal)) = survey.unreadable.pop() {
+            return Err(refusal);
         }
         if survey.begun.len() > 1 {
             let mut ids = Vec::from_iter(survey.begun.iter().map(|it| it.cluster.id));
@@ -110,10 +116,8 @@ impl Survey {
             if replaced.has(&cluster) {
                 continue;
             }
-            let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
-            match directory.unwrap_or(Ok(DirectoryAt::BeforeRevision8)) {
-                Ok(DirectoryAt::State(directory)) => {
-                    let source = Source::new(cluster, directory);
+            match Source::read(session, cluster, at) {
+                Ok(Some(source)) => {
                     replaced.add(&source.ledger.replaced);
                     if source.ledger.newest > WorldId::DIRECTORY || source.ledger.generation > 0 {
                         survey.begun.push(source);
@@ -121,11 +125,9 @@ impl Survey {
                         survey.founded.push(cluster);
                     }
                 }
-                Ok(DirectoryAt::NotFounded) => {}
-                Ok(DirectoryAt::Pruned(_) | DirectoryAt::BeforeRevision8) => {
-                    survey.unrecorded.push(cluster)
-                }
-                Err(error) => survey.unreadable.push((cluster, error)),
+                Ok(None) => {}
+                Err(Refusal::NoDirectory) => survey.unrecorded.push(cluster),
+                Err(refusal) => survey.unreadable.push((cluster, refusal)),
             }
         }
         survey.begun.retain(|it| !replaced.has(&it.cluster));

@@ -74,7 +74,7 @@ fn archived_catalog<'a>(
     wanted: &[Wanted],
 ) -> Result<Catalog<'a>, Refusal> {
     let ledger = match Source::choose(session, Point::End) {
-        Err(Refusal::NoDirectory) => Ledger::default(),
+        Err(Refusal::NoDirectory | Refusal::DamagedDirectory(..)) => Ledger::default(),
         Err(Refusal::AmbiguousCluster(all)) => {
             let birth = wanted.first().map(|it| session.facts.birth(&it.from));
             let own = birth

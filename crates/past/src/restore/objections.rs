@@ -16,6 +16,7 @@ use super::catalog::{Catalog, Path, Tip, ending_in};
 use super::session::{Memo, Session};
 use super::{LifeId, Objection, Reason, Rule, Work};
 use crate::Point;
+use crate::limits::MAX_CLOCK_SKEW;
 
 /// Some lines with new tips, beside all the others as they are.
 pub(super) struct Proposal<'a> {
@@ -315,13 +316,11 @@ impl<'a> Proposal<'a> {
 
     /// Whether any life on a peer's path has heard from the changed line beyond what would count.
     fn check_path(&self, change: &Change, path: &Path) -> Result<Verdict> {
-        let mut child = None;
-        for (life, position) in path {
-            let is_older = |it: &Life| child.is_some_and(|child| has_ended_before(life, child, it));
-            if !change.grows() && change.siblings.iter().all(is_older) {
+        for (place, (life, position)) in path.iter().enumerate() {
+            let has_ended = |it: &Life| self.has_ended_before(life, &path[..place], it);
+            if !change.grows() && change.siblings.iter().all(has_ended) {
                 break;
             }
-            child = Some(life);
             if *position == END && !self.has_whole_log(life)? {
                 return Ok(Verdict::Incomplete);
             }
@@ -330,6 +329,52 @@ impl<'a> Proposal<'a> {
             }
         }
         Ok(Verdict::Agrees)
+    }
+
+    /// Whether a life had made way for its descendants before another wrote any log that stops counting. It cannot have
+    /// heard from that log, so its archive need not be there any more.
+    fn has_ended_before(
+        &self,
+        life: &Life,
+        descendants: &[(Life, Position)],
+        other: &Life,
+    ) -> bool {
+        let Some((child, _)) = descendants.last() else {
+            return false;
+        };
+        if child.cluster == other.cluster && (life.cluster != other.cluster || child.id < other.id)
+        {
+            return true;
+        }
+        let (session, id) = (self.session, LifeId::from(other));
+        let kept = self
+            .kept(other.nonce)
+            .ok()
+            .filter(|it| *it > BIRTH && *it != END);
+        let Some(kept) = kept.and_then(|it| session.standing_at(&id, it).ok()) else {
+            return false;
+        };
+        // The clocks are believed only of a life whose folder has been deleted.
+        let is_long_gone = || {
+            let at = session.request.at;
+            let is_at_point = session
+                .standing(&id, at)
+                .is_ok_and(|it| it.position == kept.position);
+            let undone_from = at.time().filter(|_| is_at_point).unwrap_or(kept.time);
+            let born = session
+                .facts
+                .birth(&child.into())
+                .ok()
+                .flatten()
+                .and_then(|it| it.time);
+            born.is_some_and(|it| it + MAX_CLOCK_SKEW < undone_from)
+        };
+        let is_deleted =
+            || (session.facts.lives(&life.name)).is_ok_and(|all| !all.contains(&life.into()));
+        descendants
+            .iter()
+            .any(|it| kept.heard.contains_key(&it.0.nonce))
+            || is_deleted() && is_long_gone()
     }
 
     fn has_heard_more(&self, change: &Change, life: &Life, position: Position) -> Result<bool> {
@@ -385,9 +430,4 @@ impl Conflict {
 fn kept_on(path: &Path, nonce: u64) -> Position {
     let step = path.iter().find(|it| it.0.nonce == nonce);
     step.map_or(Position(0), |it| it.1)
-}
-
-/// Whether a life had made way for its child before another was born, so that its archive need not be there any more.
-fn has_ended_before(life: &Life, child: &Life, other: &Life) -> bool {
-    child.cluster == other.cluster && (life.cluster != other.cluster || child.id < other.id)
 }

@@ -10,8 +10,12 @@ use crate::limits::SHOWN_REASONS;
 /// See the [module](self).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// No directory in the archive says which worlds there were at the point.
+    /// No cluster had listed a world by the point, unless it was from before revision 8. Only then may a listing stand in.
     NoDirectory,
+    /// This cluster's directory no longer goes back to the point.
+    PrunedDirectory(FoundingId),
+    /// This cluster's directory cannot be replayed to the point, for this reason.
+    DamagedDirectory(FoundingId, String),
     /// Several do, and none has taken the place of the others.
     AmbiguousCluster(Vec<FoundingId>),
     /// These worlds cannot be brought to the point.
@@ -39,7 +43,7 @@ pub enum Refusal {
     RecentForcedDeletion(Timestamp),
     /// Worlds that were deleted long before the point are said to have heard more from these than the cut keeps.
     HeardLongAgo(Vec<String>),
-    /// The archive's heartbeats or a directory cannot be read.
+    /// The archive cannot be read.
     Archive(String),
 }
 
@@ -143,6 +147,16 @@ impl fmt::Display for Refusal {
         match self {
             Self::NoDirectory => out.write_str(
                 "the archive has no directory that says which worlds there were at that point",
+            ),
+            Self::PrunedDirectory(cluster) => write!(
+                out,
+                "the directory of cluster {cluster} no longer goes back to that time, so nothing says which worlds there \
+                 were. Give a later --at, or name the worlds with --world and --with, or choose another --cluster"
+            ),
+            Self::DamagedDirectory(cluster, problem) => write!(
+                out,
+                "cannot read the directory of cluster {cluster}: {problem}. Give an --at before the damage, or name the \
+                 worlds with --world and --with, or choose another --cluster"
             ),
             Self::AmbiguousCluster(all) => write!(
                 out,

@@ -92,6 +92,10 @@ pub(super) fn adopt_for(
         None if !session.facts.clusters()?.iter().any(is_target) => return Ok(None),
         None => match Source::predecessor(session, catalog.ledger.cluster) {
             Err(Refusal::NoDirectory) => return Ok(None),
+            // The worlds then come in as those of any other cluster do, each together with all its peers.
+            Err(Refusal::DamagedDirectory(id, _)) if id == cluster || request.accepts_loss => {
+                return Ok(None);
+            }
             source => Some(source?),
         },
     };

@@ -205,7 +205,10 @@ fn nor_if_the_later_ones_has_expired() {
             ..all(then)
         };
 
-        assert_eq!(fleet.plan(request).unwrap_err(), Refusal::NoDirectory);
+        assert_eq!(
+            fleet.plan(request).unwrap_err(),
+            Refusal::PrunedDirectory(fleet.cluster)
+        );
     });
 }
 
