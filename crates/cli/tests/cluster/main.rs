@@ -73,6 +73,7 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_checks;
 mod restore_old_archives;
 mod restore_plans;
 #[cfg(debug_assertions)]

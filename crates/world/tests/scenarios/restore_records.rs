@@ -695,3 +695,41 @@ fn a_token_restores_a_life_whose_parents_row_has_been_forgotten_and_that_parent_
         cluster.write_as(TENANT, &cluster.plan(lives)).unwrap();
     }
 }
+
+#[test]
+fn a_name_keeps_the_quota_that_its_restore_brought_although_a_token_frees_it() {
+    let mut cluster = Cluster::new();
+    let lives = lost_lives(1, 1);
+    let mut record = cluster.plan(&lives);
+    record.pending[0].terms.0.quota_bytes = Some(2 << 20);
+    cluster.write(&record).unwrap();
+
+    let (name, line) = (&lives[0].name, lives[0].line);
+    cluster.call(directory::delete_pending(name, line)).unwrap();
+
+    assert_eq!(directory::quota(cluster.tables(), name), Some(2 << 20));
+}
+
+#[test]
+fn a_tokens_record_keeps_the_terms_that_a_name_has_and_gains_no_others() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let lives = ["eu-a", "eu-b"].map(|it| cluster.deleted(it));
+    let terms = |max_matches| TemplateTerms {
+        max_matches,
+        per_player: 1,
+        guests: false,
+        expire_after_s: 60,
+    };
+    let mut owners = cluster.plan(&lives);
+    owners.pending[0].terms.0.template = Some(terms(3));
+    cluster.write(&owners).unwrap();
+
+    let mut tenants = cluster.plan(&lives);
+    (tenants.pending.iter_mut()).for_each(|it| it.terms.0.template = Some(terms(1000)));
+    cluster.write_as(TENANT, &tenants).unwrap();
+
+    let pending = cluster.ledger().pending.into_values();
+    let kept = Vec::from_iter(pending.map(|it| it.terms.0.template));
+    assert_eq!(kept, [Some(terms(3)), None]);
+}

@@ -3,6 +3,7 @@
 //! A story is told once as the product is, and must pass. It is then told again without each rule that it is about, and
 //! must fail.
 
+mod damage;
 mod eras;
 mod fleet;
 mod game;

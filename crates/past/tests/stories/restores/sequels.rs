@@ -351,6 +351,9 @@ fn a_pending_name_whose_source_another_cluster_has_let_expire_is_refused_with_a_
         fleet.lose();
         assert_refused(fleet, all(End));
 
-        assert_eq!(names(&fleet.restore(all_except(&["east"], End))), ["west"]);
+        assert_eq!(
+            names(&fleet.restore(accepting_loss(all_except(&["east"], End)))),
+            ["west"]
+        );
     });
 }

@@ -95,7 +95,9 @@ fn a_world_whose_log_has_gone_is_not_said_to_have_had_no_module_nor_replaced_by_
 
         for at in [End, then] {
             assert_eq!(fleet.failure(all(at)).0, "east");
-            let plan = fleet.plan(all_except(&["east"], at)).unwrap();
+            let plan = fleet
+                .plan(accepting_loss(all_except(&["east"], at)))
+                .unwrap();
             assert_eq!(names(&plan), ["west"]);
             assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
         }
@@ -208,7 +210,7 @@ fn a_world_that_is_far_behind_takes_no_other_back_if_it_is_excepted() {
             Err(Refusal::OthersFailed(_))
         ));
         for request in [
-            all_except(&["east"], End),
+            accepting_loss(all_except(&["east"], End)),
             accepting_loss(fleet.named(&["west"], End)),
         ] {
             for assumes_idle in [false, true] {
@@ -222,7 +224,7 @@ fn a_world_that_is_far_behind_takes_no_other_back_if_it_is_excepted() {
                 assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
             }
         }
-        fleet.restore(all_except(&["east"], End));
+        fleet.restore(accepting_loss(all_except(&["east"], End)));
         assert_eq!(
             fleet.objections(fleet.named(&["east"], End)),
             ["incomplete east"]
@@ -253,7 +255,7 @@ fn a_refusal_blames_the_peer_that_takes_a_world_furthest_back() {
                 .contains("without `north`")
         );
         assert_eq!(
-            rolled_back(&fleet.restore(idle(all_except(&["north"], End)))),
+            rolled_back(&fleet.restore(idle(accepting_loss(all_except(&["north"], End))))),
             ["west"]
         );
     });

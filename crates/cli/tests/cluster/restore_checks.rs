@@ -1,0 +1,343 @@
+//! A restore gives what was asked, or changes nothing. Its dry run fails whenever it would.
+
+use reprise_archive::Timeline;
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::outside::{crates, set_secret, ship};
+use crate::restore_plans::{attempt, copy_world, flag, now, publish, wait_for_whole_archive};
+use crate::restore_sequels::life_in;
+use crate::rig::{Stage, assert_says, wait_until};
+
+const LONG_AGO: &str = "2020-01-01T00:00:00Z";
+
+/// One node that archives to the folder.
+fn cluster(module: &str, folder: &TempDir, worlds: &[&'static str], more: &[&str]) -> Stage {
+    let archive = flag(folder);
+    let flags = [&[&*archive, "--archive-interval=100ms"], more].concat();
+    Stage::start_alone(module, worlds, &flags)
+}
+
+/// The west has two crates.
+fn pair() -> (Stage, TempDir, String) {
+    let folder = TempDir::new().unwrap();
+    let stage = cluster("caravan", &folder, &["west", "east"], &[]);
+    stage.run("stock", json!({"first": 1, "count": 2}));
+    let archive = flag(&folder);
+    (stage, folder, archive)
+}
+
+/// Loses a cluster once the archive has all of it, and starts an empty one on that archive.
+fn replace_cluster(old: Stage, folder: &TempDir) -> Stage {
+    wait_for_whole_archive(folder);
+    drop(old);
+    cluster("caravan", folder, &[], &[])
+}
+
+/// The live worlds, and the count of the records and fillings so far.
+fn directory(stage: &Stage) -> (Vec<Json>, Json) {
+    let ledger = |node| stage.http(node, "GET", "restores", &stage.token, b"");
+    let nonces = stage.listed_worlds().into_iter();
+    (
+        nonces.map(|it| it["nonce"].clone()).collect(),
+        stage.insist([0], ledger).body["generation"].take(),
+    )
+}
+
+fn assert_refused(stage: &Stage, restore: &str, words: &str) {
+    let before = directory(stage);
+    for command in [&format!("{restore} --dry-run"), restore] {
+        let outcome = attempt(stage, command);
+        assert_eq!(directory(stage), before, "{command}: {outcome:?}");
+        assert_says(outcome.unwrap_err(), words);
+    }
+}
+
+fn token(stage: &Stage, name: &str, grant: &str) -> String {
+    let issued = stage.order(&format!("token issue {name} --write {grant}"));
+    format!("--token={}", issued["token"].as_str().unwrap())
+}
+
+/// Adds rows of about so many megabytes to a world of `mischief`, waiting for any room that is about to be freed.
+fn grow(stage: &Stage, world: &str, megabytes: u64) {
+    let (recipient, text) = ("0".repeat(32), "x".repeat(50_000));
+    for step in 0..megabytes {
+        let row = |id| json!({"id": step * 20 + id, "recipient": recipient, "text": text});
+        let rows = String::from_iter((1..=20).map(|id| row(id).to_string()));
+        let path = format!("worlds/{world}/import/letter");
+        wait_until("room for the rows", || {
+            stage.post(0, &path, &stage.token, rows.as_bytes()).status == 200
+        });
+    }
+}
+
+fn letters(stage: &Stage, world: &str) -> usize {
+    let rows = stage.rows_from([0], world, "SELECT id FROM letter");
+    rows.as_array().unwrap().len()
+}
+
+#[test]
+fn a_time_before_the_first_world_deletes_nothing_and_hides_no_lost_cluster() {
+    let (old, folder, archive) = pair();
+    let early = format!("restore --all --at {LONG_AGO} {archive}");
+    assert_refused(&old, &format!("{early} --replace"), "at that point");
+    let new = replace_cluster(old, &folder);
+
+    assert_refused(&new, &early, "at that point");
+
+    let answer = new.order(&format!("restore --all {archive}"));
+    assert_eq!(answer["worlds"], json!({"restored": ["east", "west"]}));
+}
+
+#[test]
+fn the_worlds_that_go_with_no_successor_are_named_by_the_dry_run_too() {
+    let (stage, _folder, archive) = pair();
+    let restore = format!("restore --all --replace --at {} {archive}", now());
+    publish(&stage, "caravan", "young");
+
+    for command in [&format!("{restore} --dry-run"), &restore] {
+        let output = stage.command().args(command.split(' ')).output().unwrap();
+        assert!(output.status.success());
+        assert_says(String::from_utf8_lossy(&output.stderr), "of them: young");
+    }
+}
+
+#[test]
+fn a_world_is_replaced_only_if_its_successor_will_fit() {
+    let folder = TempDir::new().unwrap();
+    let stage = cluster(
+        "mischief",
+        &folder,
+        &["ember", "frost"],
+        &["--memory-mb=40"],
+    );
+    grow(&stage, "ember", 18);
+    let restore = format!(
+        "restore --world ember --replace --at {} {}",
+        now(),
+        flag(&folder)
+    );
+    stage.order(&restore);
+    assert_eq!(letters(&stage, "ember"), 360, "it takes its own room");
+
+    for first in (20..360).step_by(20) {
+        let delete = format!(
+            "DELETE FROM letter WHERE id > {first} AND id <= {}",
+            first + 20
+        );
+        crate::rig::run(stage.command().args(["sql", &delete, "--world=ember"]));
+    }
+    grow(&stage, "frost", 24);
+
+    assert_refused(&stage, &restore, "no room for `ember`");
+    assert_eq!(letters(&stage, "ember"), 20);
+}
+
+#[test]
+fn a_token_deletes_no_world_that_its_grant_would_not_let_it_fill() {
+    let folder = TempDir::new().unwrap();
+    let stage = cluster("mischief", &folder, &["large"], &[]);
+    grow(&stage, "large", 3);
+    let module = folder.path().join("mischief.wasm");
+    std::fs::write(
+        &module,
+        reprise_builder::bundled_module("mischief").unwrap(),
+    )
+    .unwrap();
+    stage.order(&format!(
+        "publish {} --world slow --ceiling-us 900000",
+        module.display()
+    ));
+    let restore = |world, token: &str| {
+        format!(
+            "restore --world {world} --replace {token} {}",
+            flag(&folder)
+        )
+    };
+    let small = token(&stage, "small", "--worlds * --quota-mb 2");
+
+    assert_refused(&stage, &restore("slow", &small), "this token's ceiling");
+    assert_refused(&stage, &restore("large", &small), "pass its quota");
+    let few = token(&stage, "few", "--worlds * --max-worlds 1");
+    assert_refused(&stage, &restore("large", &few), "limit on worlds");
+
+    stage.order("quota 9 --world large");
+    stage.order(&restore("large", &small));
+    assert_eq!(letters(&stage, "large"), 60);
+}
+
+#[test]
+fn a_tokens_restore_leaves_a_template_and_a_match_what_they_were_or_is_refused() {
+    for revision in ["--max-revision=8", "--max-revision=9"] {
+        let folder = TempDir::new().unwrap();
+        let stage = cluster("caravan", &folder, &["vale"], &[revision]);
+        stage.order("world template vale --expire-after 3600");
+        stage.order("world match vale party");
+        let token = token(&stage, "studio", "--worlds vale*");
+        let terms = || {
+            [
+                stage.listed("vale")["template"].take(),
+                stage.listed("vale--party")["match"].take(),
+            ]
+        };
+        let before = terms();
+
+        for world in ["vale--party", "vale"] {
+            let restore = format!(
+                "restore --world {world} --replace {token} {}",
+                flag(&folder)
+            );
+            match revision.ends_with('8') {
+                true => assert_refused(&stage, &restore, "the cluster's admin token"),
+                false => drop(stage.order(&restore)),
+            }
+        }
+
+        assert_eq!(terms(), before);
+    }
+}
+
+#[test]
+fn a_world_with_no_module_keeps_what_it_has_been_told_through_two_losses() {
+    let folder = TempDir::new().unwrap();
+    let mut stage = cluster("caravan", &folder, &[], &[]);
+    stage.order("world create bare");
+    stage.worlds = vec!["bare"];
+    set_secret(&stage, "key", "sesame");
+    stage.order("messages accept hub* --world bare");
+    let told = |stage: &Stage| {
+        ["setting", "secret", "messages"].map(|it| stage.order(&format!("{it} list --world bare")))
+    };
+
+    for value in ["open", "shut"] {
+        stage.order(&format!("setting set shop {value} --world bare"));
+        let before = told(&stage);
+        stage = replace_cluster(stage, &folder);
+        stage.order(&format!("restore --all {}", flag(&folder)));
+        assert_eq!(told(&stage), before);
+    }
+}
+
+#[test]
+fn no_restore_of_every_world_opens_one_that_has_been_closed_since_its_time() {
+    let (stage, folder, archive) = pair();
+    let restore = format!("restore --all --at {} {archive}", now());
+    let replace_and_close = |stage: &Stage| {
+        stage.order(&format!("restore --world west --replace --open {archive}"));
+        stage.order("world close west");
+        stage.order("world template west --expire-after 77");
+    };
+    let assert_kept = |stage: &Stage| {
+        let west = stage.listed("west");
+        assert_eq!(
+            (&west["closed"], &west["template"]["expire_after_s"]),
+            (&json!(true), &json!(77))
+        );
+    };
+    replace_and_close(&stage);
+
+    stage.order(&format!("{restore} --replace"));
+    assert_kept(&stage);
+
+    stage.order("world close east");
+    for world in ["west", "east"] {
+        let life = life_in(&folder, &stage, world);
+        wait_until("the archive to know", || {
+            life.settings().is_ok_and(|it| it.testers.is_some())
+        });
+    }
+    let new = replace_cluster(stage, &folder);
+    new.order(&format!("{restore} --except east"));
+    new.order(&format!("restore --all {archive}"));
+
+    assert_kept(&new);
+    assert_eq!(new.listed("east")["closed"], true);
+}
+
+#[test]
+fn a_pending_name_keeps_its_time_in_a_cluster_with_another_archive_and_beside_a_copy() {
+    let (old, folder, archive) = pair();
+    let (time, life) = (now(), life_in(&folder, &old, "west").life());
+    old.run("stock", json!({"first": 3, "count": 1}));
+    wait_for_whole_archive(&folder);
+    drop(old);
+    let own = TempDir::new().unwrap();
+    let new = cluster("caravan", &own, &[], &[]);
+    new.order(&format!(
+        "restore --all --at {time} --except west {archive}"
+    ));
+
+    let copy = new.order(&format!(
+        "restore --world west --life {life} --as look {archive}"
+    ));
+    assert_eq!(
+        (&copy["copy"], crates(&new, "look")),
+        (&json!(true), vec![1, 2, 3])
+    );
+    assert_refused(
+        &new,
+        &format!("restore --all --replace {archive}"),
+        "`west` waits for",
+    );
+    new.order(&format!("restore --all {archive}"));
+
+    assert_eq!(crates(&new, "west"), [1, 2]);
+}
+
+#[test]
+fn the_matches_of_a_template_that_goes_closed_to_a_staging_cluster_are_held() {
+    let (live, folder, archive) = pair();
+    live.order("world template west --expire-after 3600");
+    wait_for_whole_archive(&folder);
+    let life = life_in(&folder, &live, "west");
+    wait_until("its terms", || {
+        life.settings().is_ok_and(|it| it.template.is_some())
+    });
+
+    for worlds in ["--world west", "--all"] {
+        let mut staging = Stage::start_alone("caravan", &[], &[]);
+        staging.order(&format!("restore {worlds} --closed {archive}"));
+        staging.order("world match west trial");
+        staging.worlds = vec!["west--trial"];
+        ship(&staging, "east");
+
+        let outbox = staging.order("outbox show --world west--trial")["outbox"].take();
+        assert!(outbox["held"] == true && outbox["waiting"] == 1, "{outbox}");
+    }
+}
+
+#[test]
+fn a_life_that_a_loss_has_ended_takes_no_worlds_place_unless_that_is_accepted() {
+    let (old, folder, archive) = pair();
+    let life = life_in(&folder, &old, "west").life();
+    let new = replace_cluster(old, &folder);
+    // The later era of an accepted loss begins with the log that it shares with this one.
+    let (later, scratch) = (Timeline { era: 1, ..life }, TempDir::new().unwrap());
+    copy_world(&format!("west/{life}"), folder.path(), scratch.path());
+    let to = folder.path().join("west").join(later.to_string());
+    std::fs::rename(scratch.path().join(life.to_string()), to).unwrap();
+    let restore = format!("restore --world west --life {life} {archive}");
+
+    assert_refused(&new, &restore, &format!("`--life {later}`"));
+
+    new.order(&format!("{restore} --as look --closed"));
+    new.order(&format!("{restore} --accept-loss"));
+    assert_eq!(crates(&new, "west"), [1, 2]);
+}
+
+#[test]
+fn a_listing_of_an_old_archive_replaces_no_live_world() {
+    let folder = TempDir::new().unwrap();
+    let mut old = cluster("caravan", &folder, &["west"], &["--max-revision=7"]);
+    crate::restore_plans::wait_for_archives(&mut old);
+    let time = now();
+    drop(old);
+    let new = cluster("caravan", &folder, &["north"], &[]);
+
+    let restore = format!(
+        "restore --all --replace --assume-idle --at {time} {}",
+        flag(&folder)
+    );
+
+    assert_refused(&new, &restore, "restore into an empty cluster");
+}
