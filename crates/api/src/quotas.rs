@@ -52,11 +52,12 @@ impl Api<'_> {
             return None;
         }
         let mut bytes = match self.quota_of(pending) {
-            Ok(bytes) => bytes?,
+            Ok(None) if !self.awaits_restore(world) => return None,
+            Ok(bytes) => bytes,
             Err(error) => return Some(Err(error)),
         };
-        // A world may have been over its own quota, and the owner brings all its rows back even so. It is
-        // told the true quota again before it opens.
+        // A world may have been over its quota, and the owner brings all its rows back even so. It is told the true
+        // quota again before it opens, even if that is only the nodes' own.
         let is_first_step = matches!(
             pending.kind,
             RequestKind::Restore {
@@ -65,9 +66,9 @@ impl Api<'_> {
             }
         );
         if is_first_step && pending.caller == Identity::OWNER && self.awaits_restore(world) {
-            bytes = bytes.max(AMPLE_QUOTA_BYTES);
+            bytes = bytes.max(Some(AMPLE_QUOTA_BYTES));
         }
-        let set = Action::SetQuota(Some(bytes));
+        let set = Action::SetQuota(bytes);
         Some(self.propose(world, ticket, pending, set, Type::UNIT))
     }
 

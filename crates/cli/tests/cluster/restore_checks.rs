@@ -1,13 +1,14 @@
 //! A restore gives what was asked, or changes nothing. Its dry run fails whenever it would.
 
 use reprise_archive::Timeline;
+use reprise_types::LogIndex;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::outside::{crates, set_secret, ship};
-use crate::restore_plans::{attempt, copy_world, flag, now, publish, wait_for_whole_archive};
+use crate::restore_plans::{attempt, flag, now, publish, wait_for_whole_archive};
 use crate::restore_sequels::life_in;
-use crate::rig::{Stage, assert_says, wait_until};
+use crate::rig::{Stage, assert_says, run, wait_until};
 
 const LONG_AGO: &str = "2020-01-01T00:00:00Z";
 
@@ -66,7 +67,8 @@ fn grow(stage: &Stage, world: &str, megabytes: u64) {
         let rows = String::from_iter((1..=20).map(|id| row(id).to_string()));
         let path = format!("worlds/{world}/import/letter");
         wait_until("room for the rows", || {
-            stage.post(0, &path, &stage.token, rows.as_bytes()).status == 200
+            let answer = stage.http(0, "POST", &path, &stage.token, rows.as_bytes());
+            answer.is_ok_and(|it| it.status == 200)
         });
     }
 }
@@ -125,7 +127,7 @@ fn a_world_is_replaced_only_if_its_successor_will_fit() {
             "DELETE FROM letter WHERE id > {first} AND id <= {}",
             first + 20
         );
-        crate::rig::run(stage.command().args(["sql", &delete, "--world=ember"]));
+        run(stage.command().args(["sql", &delete, "--world=ember"]));
     }
     grow(&stage, "frost", 24);
 
@@ -206,7 +208,13 @@ fn a_world_with_no_module_keeps_what_it_has_been_told_through_two_losses() {
     set_secret(&stage, "key", "sesame");
     stage.order("messages accept hub* --world bare");
     let told = |stage: &Stage| {
-        ["setting", "secret", "messages"].map(|it| stage.order(&format!("{it} list --world bare")))
+        let list = |what| stage.order(&format!("{what} list --world bare"));
+        // Each cluster has a key of its own, so the secret opens only in the first.
+        [
+            list("setting"),
+            list("messages"),
+            list("secret")["secrets"][0]["name"].take(),
+        ]
     };
 
     for value in ["open", "shut"] {
@@ -258,7 +266,9 @@ fn no_restore_of_every_world_opens_one_that_has_been_closed_since_its_time() {
 fn a_pending_name_keeps_its_time_in_a_cluster_with_another_archive_and_beside_a_copy() {
     let (old, folder, archive) = pair();
     let (time, life) = (now(), life_in(&folder, &old, "west").life());
-    old.run("stock", json!({"first": 3, "count": 1}));
+    run(old
+        .command()
+        .args(["sql", "DELETE FROM cargo WHERE id = 2", "--world=west"]));
     wait_for_whole_archive(&folder);
     drop(old);
     let own = TempDir::new().unwrap();
@@ -272,7 +282,7 @@ fn a_pending_name_keeps_its_time_in_a_cluster_with_another_archive_and_beside_a_
     ));
     assert_eq!(
         (&copy["copy"], crates(&new, "look")),
-        (&json!(true), vec![1, 2, 3])
+        (&json!(true), vec![1])
     );
     assert_refused(
         &new,
@@ -309,13 +319,13 @@ fn the_matches_of_a_template_that_goes_closed_to_a_staging_cluster_are_held() {
 #[test]
 fn a_life_that_a_loss_has_ended_takes_no_worlds_place_unless_that_is_accepted() {
     let (old, folder, archive) = pair();
-    let life = life_in(&folder, &old, "west").life();
-    let new = replace_cluster(old, &folder);
+    let first = life_in(&folder, &old, "west");
+    let (life, new) = (first.life(), replace_cluster(old, &folder));
     // The later era of an accepted loss begins with the log that it shares with this one.
-    let (later, scratch) = (Timeline { era: 1, ..life }, TempDir::new().unwrap());
-    copy_world(&format!("west/{life}"), folder.path(), scratch.path());
-    let to = folder.path().join("west").join(later.to_string());
-    std::fs::rename(scratch.path().join(life.to_string()), to).unwrap();
+    let later = Timeline { era: 1, ..life };
+    for stretch in first.stretches(LogIndex(0)).unwrap() {
+        first.in_life(later).append(&stretch.unwrap()).unwrap();
+    }
     let restore = format!("restore --world west --life {life} {archive}");
 
     assert_refused(&new, &restore, &format!("`--life {later}`"));
@@ -340,4 +350,25 @@ fn a_listing_of_an_old_archive_replaces_no_live_world() {
     );
 
     assert_refused(&new, &restore, "restore into an empty cluster");
+}
+
+#[test]
+fn a_world_that_is_over_the_nodes_quota_comes_back_whole_and_under_that_quota() {
+    let folder = TempDir::new().unwrap();
+    let stage = cluster("mischief", &folder, &["full"], &["--world-quota-mb=2"]);
+    let quota = |method, path| {
+        stage
+            .http(0, method, path, &stage.token, b"")
+            .unwrap()
+            .success()
+            .unwrap()
+    };
+    quota("PUT", "worlds/full/quota?bytes=9000000");
+    grow(&stage, "full", 3);
+    quota("DELETE", "worlds/full/quota");
+
+    stage.order(&format!("restore --world full --replace {}", flag(&folder)));
+
+    assert_eq!(letters(&stage, "full"), 60);
+    assert_eq!(stage.copy(0, "full")["quota_bytes"], 2 << 20);
 }
