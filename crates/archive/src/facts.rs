@@ -104,16 +104,31 @@ fn latest_settings(marks: &[Mark]) -> Option<Mark> {
 }
 
 impl Archive {
-    /// The world's settings when its copies last said. An earlier release recorded only that it was closed.
+    /// The world's settings when its copies last said. An earlier release recorded only that it was closed. It fails if
+    /// that mark shows that the latest are missing.
     pub fn settings(&self) -> Result<WorldSettings> {
         let marks = self.marks()?;
-        match latest_settings(&marks) {
-            Some(mark) => self.decode(&mark),
-            None => Ok(WorldSettings {
-                testers: marks.contains(&Mark::Closed).then(Vec::new),
+        let is_closed = marks.contains(&Mark::Closed);
+        let Some(mark) = latest_settings(&marks) else {
+            return Ok(WorldSettings {
+                testers: is_closed.then(Vec::new),
                 ..WorldSettings::default()
-            }),
+            });
+        };
+        let settings: WorldSettings = self.decode(&mark)?;
+        if is_closed && settings.testers.is_none() {
+            return Err(ArchiveError::Incomplete(format!(
+                "{} says that the world is closed, and no file has the settings that closed it. If it has just been \
+                 opened, try again. Otherwise move that file aside, and close the world as you restore it, with --closed",
+                self.path(Mark::Closed)
+            )));
         }
+        Ok(settings)
+    }
+
+    /// Whether its copies last said that it is closed. They do not say when.
+    pub fn is_marked_closed(&self) -> Result<bool> {
+        Ok(self.marks()?.contains(&Mark::Closed))
     }
 
     /// Where the directory stood when it gave those.

@@ -86,6 +86,15 @@ impl Archive {
             || (self.heartbeats.get(&*self.bucket)?).was_idle(self.life(), last, time))
     }
 
+    /// The latest time that any cluster in its bucket is known to have run until.
+    pub fn last_heartbeat(&self) -> Result<Option<Timestamp>> {
+        let heartbeats = self.heartbeats.get(&*self.bucket)?;
+        Ok((heartbeats
+            .clusters()
+            .filter_map(|it| heartbeats.latest_of(it)))
+        .max())
+    }
+
     /// When a voter last spoke of it, by that voter's clock.
     pub fn last_vouched(&self) -> Result<Option<Timestamp>> {
         Ok(self.vouchers(&self.heartbeats)?.pop_last())

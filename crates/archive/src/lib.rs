@@ -117,6 +117,16 @@ impl Archive {
         Ok(lives)
     }
 
+    /// Those in which it had lived before this one, in order.
+    pub fn prequels(&self) -> Result<Vec<Self>> {
+        if self.life == Timeline::first(self.life.nonce) {
+            return Ok(Vec::new());
+        }
+        let mut lives = Self::lives(&self.bucket, &self.world)?;
+        lives.retain(|it| it.life.nonce == self.life.nonce && it.life < self.life);
+        Ok(lives)
+    }
+
     /// Another life of the same name. Touches no file.
     pub fn in_life(&self, life: Timeline) -> Self {
         Self::new(self.bucket.clone(), self.place().0, life)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::at;
 use crate::limits::{COMPRESSION_LEVEL, MAX_SEGMENT_BYTES, SEGMENT_BYTES};
-use crate::names::{LOG, SegmentName, bookmark};
+use crate::names::{LOG, SegmentName, SnapshotName, bookmark};
 use crate::{Archive, ArchiveError, Result};
 
 /// Committed entries that follow one another.
@@ -104,25 +104,53 @@ impl Archive {
         stretch.ok_or_else(|| ArchiveError::damaged(&self.path(name), "it contradicts itself"))
     }
 
-    /// Reads the log from the entry after `after`, a segment at a time. A gap is an error.
+    /// Reads the log from the entry after `after`, a segment at a time. A gap is an error, even with no log beyond it.
     pub fn stretches(&self, after: LogIndex) -> Result<impl Iterator<Item = Result<Stretch>>> {
-        let (mut through, segments) = (after, self.segments(after)?.into_iter());
-        Ok(segments.filter_map(move |name| {
-            let after = through;
-            through = through.max(name.last);
-            (name.last > after).then(|| self.read_beyond(name, after))
-        }))
+        // A snapshot is sent after the log that leads to it, and so is listed before that.
+        let newest = self.snapshots()?.pop();
+        let reads = self.reads(self.segments(after)?, after, newest);
+        Ok(reads.map(|it| it.and_then(|(name, after)| self.read_beyond(name, after))))
     }
 
-    /// Reads the entries that a segment has beyond `after`, which is before its last. A gap is an error.
-    pub fn read_beyond(&self, name: SegmentName, after: LogIndex) -> Result<Stretch> {
-        let Some(known) = after.0.checked_sub(name.after.0) else {
-            let (first, last, next) = (after.0 + 1, name.after, self.path(name));
-            let problem = format!("no file has entries {first} to {last}, which lead to {next}");
-            return Err(ArchiveError::Incomplete(problem));
+    /// Each of `segments` that leads further from `after`, with the entry that it goes on from. A gap is an error, and so
+    /// is a log that runs out before the `newest` snapshot.
+    pub fn reads(
+        &self,
+        segments: Vec<SegmentName>,
+        after: LogIndex,
+        newest: Option<SnapshotName>,
+    ) -> impl Iterator<Item = Result<(SegmentName, LogIndex)>> {
+        let gap = |after: LogIndex, last: LogIndex, next: String| {
+            let problem = format!(
+                "no file has entries {} to {last}, which lead to {next}",
+                after.0 + 1
+            );
+            Some(Err(ArchiveError::Incomplete(problem)))
         };
+        let (mut through, mut segments) = (after, segments.into_iter());
+        std::iter::from_fn(move || {
+            let after = through;
+            let Some(name) = segments.find(|it| it.last > after) else {
+                let beyond = newest.filter(|it| it.index > after)?;
+                through = beyond.index;
+                return gap(after, beyond.index, self.path(beyond));
+            };
+            through = name.last;
+            match name.after <= after {
+                true => Some(Ok((name, after))),
+                false => gap(after, name.after, self.path(name)),
+            }
+        })
+    }
+
+    /// Makes one of those [reads](Self::reads).
+    pub fn read_beyond(&self, name: SegmentName, after: LogIndex) -> Result<Stretch> {
+        assert!(
+            (name.after..name.last).contains(&after),
+            "a segment is read from within it"
+        );
         let mut stretch = self.read(name)?;
-        stretch.entries.drain(..known as usize);
+        stretch.entries.drain(..(after.0 - name.after.0) as usize);
         Ok(Stretch { after, ..stretch })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use reprise_snapshot::Snapshot;
 use reprise_types::{Bytes, LogIndex, WorldId, wire};
-use reprise_wal::Folder;
+use reprise_wal::{Folder, sectors};
 
 use crate::dispatch::{Content, Destination, Dispatch};
 use crate::error::at;
@@ -250,15 +250,19 @@ impl Spool {
         (written.inspect_err(|_| _ = self.folder.remove(&draft))).map_err(at(&name))
     }
 
-    /// A file that cannot be opened may be tried again, but one that cannot be read would hold up the rest for good.
+    /// It is `None` if the file is damaged, or has a bad sector that would hold up the rest for good. Any other failure
+    /// says nothing of the file, which is tried again.
     fn read(&self, item: &Item) -> Result<Option<(Destination, Content)>> {
         let file = match self.folder.open(&item.file) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file.map_err(at(&item.file))?,
         };
+        let mut sealed = vec![0; file.len().map_err(at(&item.file))? as usize];
+        // A bad sector reads as zeros, which break the seal.
+        let bad = sectors::salvage(&*self.folder, &*file, 0, &mut sealed);
+        (bad.and_then(|it| sectors::confirm(&*self.folder, &*file, &it)))
+            .map_err(at(&item.file))?;
         let decode = || {
-            let mut sealed = vec![0; usize::try_from(file.len().ok()?).ok()?];
-            file.read_at(0, &mut sealed).ok()?;
             let body = envelope::open(&item.file, &Bytes::from(sealed)).ok()?;
             let mut rest = &body[..];
             let (life, world) = (wire::take(&mut rest).ok()?, item.world.clone());

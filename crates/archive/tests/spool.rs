@@ -173,6 +173,21 @@ fn a_damaged_segment_is_reported_and_holds_up_no_other() {
 }
 
 #[test]
+fn a_read_that_fails_drops_nothing_unless_the_sector_is_bad() {
+    const ENOMEM: i32 = 12;
+    for failing_reads in [(1, disk::EIO), (4, disk::EIO), (1, ENOMEM)] {
+        let scene = Scene::new();
+        scene.folder.state().failing_reads = failing_reads;
+        _ = scene.spool.send(&scene.dispatch, 1);
+        assert_eq!(scene.sent(), [2, 4, 6]);
+    }
+
+    let scene = Scene::new();
+    (scene.folder).wear_out(&scene.folder.list().unwrap().into_iter().min().unwrap(), 0);
+    assert_eq!(scene.sent(), [4, 6]);
+}
+
+#[test]
 fn an_archive_with_another_history_is_sent_nothing() {
     let after = |data| {
         let scene = Scene::new();

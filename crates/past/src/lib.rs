@@ -9,6 +9,7 @@ mod bisect;
 mod crossings;
 mod failure;
 mod feed;
+mod given_up;
 mod history;
 mod history_event;
 mod limits;
@@ -70,6 +71,8 @@ pub enum Point {
     /// The same for a time that was counted back from `now` on the reader's clock, which the world's may be ahead of.
     #[allow(missing_docs)]
     Ago { time: Timestamp, now: Timestamp },
+    /// The same for a time that the reader's clock has yet to reach. It is refused unless the world's has.
+    Ahead(Timestamp),
     /// After the last that was recorded.
     End,
 }
@@ -107,6 +110,7 @@ impl Past {
                 Unrecorded::Earlier(earliest.position)
             );
         }
+        span.from.map_or(Ok(()), |it| self.check_has_come(it))?;
         let is_backwards = match (span.from, span.to) {
             (Some(Point::Position(from)), Point::Position(to)) => from > to,
             (from, to) => to.time().is_some() && from.and_then(Point::time) > to.time(),
@@ -170,10 +174,18 @@ fn run_all(jobs: Vec<ShardJob>, threads: usize) -> Result<Vec<ShardRead>, Snapsh
 }
 
 impl Point {
+    /// A time that is given when the reader's clock says `now`.
+    pub fn at(time: Timestamp, now: Timestamp) -> Self {
+        match time.since(now) > limits::MAX_CLOCK_LEAD {
+            true => Self::Ahead(time),
+            false => Self::Time(time),
+        }
+    }
+
     /// The time that it is, if it is given as one.
     pub fn time(self) -> Option<Timestamp> {
         match self {
-            Self::Time(time) | Self::Ago { time, .. } => Some(time),
+            Self::Time(time) | Self::Ago { time, .. } | Self::Ahead(time) => Some(time),
             Self::Position(_) | Self::End => None,
         }
     }
@@ -182,7 +194,7 @@ impl Point {
     fn admits(self, position: Position, time: Timestamp) -> bool {
         match self {
             Self::Position(last) => position <= last,
-            Self::Time(last) | Self::Ago { time: last, .. } => time <= last,
+            Self::Time(last) | Self::Ago { time: last, .. } | Self::Ahead(last) => time <= last,
             Self::End => true,
         }
     }
@@ -194,6 +206,7 @@ impl Point {
             Self::Time(time) | Self::Ago { time, .. } => {
                 Self::Time(Timestamp(time.0.saturating_sub(1)))
             }
+            Self::Ahead(time) => Self::Ahead(Timestamp(time.0.saturating_sub(1))),
             Self::End => Self::End,
         }
     }

@@ -37,5 +37,7 @@ pub(crate) const MAX_UNRECORDED_FOREBEARS: usize = 1024;
 pub(crate) const SHOWN_REASONS: usize = 10;
 /// The segments of one log that are fetched side by side. Most are of a few seconds, and none is much over 8 MiB.
 pub(crate) const PREFETCHED_SEGMENTS: usize = 8;
+/// How often a restore asks a file system for a file before it gives up.
+pub(crate) const READ_TRIES: u32 = 3;
 /// What a state that is kept for a restore counts for, beside its rows.
 pub(crate) const KEPT_STATE_BYTES: u64 = 16 << 20;

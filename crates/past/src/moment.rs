@@ -3,9 +3,10 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Result, ensure};
+use reprise_archive::Timeline;
 use reprise_query::{Budget, Catalog};
 use reprise_types::protocol::Rows;
-use reprise_types::{Identity, Position};
+use reprise_types::{Identity, Position, Timestamp};
 use reprise_world::World;
 
 use crate::replay_cursor::{Outlook, ReplayCursor};
@@ -49,6 +50,20 @@ pub enum Unrecorded {
          as `reprise history` prints it"
     )]
     Ahead(u64),
+    #[error(
+        "that time has yet to come. A time is in UTC unless it has an offset, as in 2027-01-04T22:00:00+09:00"
+    )]
+    Future,
+    #[error(
+        "the world has since lost what it had done by that time. What it has kept ends at position {kept}, at {} \
+         UTC: give that point, or a time after the loss. Life {life} has what was lost",
+        reprise_query::write_time(*kept_time).unwrap_or_default()
+    )]
+    GivenUp {
+        life: Timeline,
+        kept: Position,
+        kept_time: Timestamp,
+    },
     #[error("the world had no module at position {0}")]
     Unpublished(Position),
 }
@@ -68,6 +83,32 @@ impl Past {
 
     /// The same for a world that may have no module there.
     pub(crate) fn any_state_at(&self, point: Point) -> Result<State> {
+        self.check_has_come(point)?;
+        let state = self.replay_to(point)?;
+        // A world that has lost every copy has kept nothing, which its position shows.
+        if let Some(time) = point
+            .time()
+            .filter(|_| state.world.position() > Position(0))
+        {
+            self.check_not_given_up(&state.world, time)?;
+        }
+        Ok(state)
+    }
+
+    /// That a world is idle now, or has been deleted, does not make its last state that of a time in the future.
+    pub(crate) fn check_has_come(&self, point: Point) -> Result<()> {
+        let Point::Ahead(time) = point else {
+            return Ok(());
+        };
+        ensure!(
+            self.recording.has_come(time)? || self.end()?.1 >= Some(time),
+            Unrecorded::Future
+        );
+        Ok(())
+    }
+
+    /// What this recording alone says of a point.
+    pub(crate) fn replay_to(&self, point: Point) -> Result<State> {
         let origin = self.origin_before(point)?;
         // What follows the point may be poison, even within its own tick.
         let halted = || {
@@ -122,6 +163,9 @@ impl Past {
         to: Point,
         before_running_on: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
+        if cursor.has_ended() && to.time().is_none_or(|it| it > cursor.world.time()) {
+            self.recording.check_end()?;
+        }
         // A snapshot was confirmed when it was taken.
         if !self.may_run_on || !cursor.has_run() {
             return cursor.finish().map(drop);

@@ -44,6 +44,18 @@ pub trait Recording: Send + Sync {
     fn timeline(&self) -> Option<Timeline> {
         None
     }
+    /// The archives of what its world had done before it lost some of its past, in order.
+    fn earlier_eras(&self) -> Result<Vec<Archive>> {
+        Ok(Vec::new())
+    }
+    /// Fails if it is known to have lost the end of its log.
+    fn check_end(&self) -> Result<()> {
+        Ok(())
+    }
+    /// Whether a node's clock is known to have reached a time.
+    fn has_come(&self, _time: Timestamp) -> Result<bool> {
+        Ok(false)
+    }
     /// How many inputs it has beyond those, which it does not know to be committed.
     fn unconfirmed(&self) -> usize {
         0
@@ -106,6 +118,18 @@ impl Recording for Archive {
 
     fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>> {
         Ok(Box::new(Archive::stretches(self, after)?.map(|it| Ok(it?))))
+    }
+
+    fn earlier_eras(&self) -> Result<Vec<Archive>> {
+        Ok(self.prequels()?)
+    }
+
+    fn check_end(&self) -> Result<()> {
+        Ok(Archive::check_end(self)?)
+    }
+
+    fn has_come(&self, time: Timestamp) -> Result<bool> {
+        Ok(self.last_heartbeat()? >= Some(time))
     }
 
     fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {

@@ -129,7 +129,9 @@ impl<'a> ReplayCursor<'a> {
         self.skip(to)?;
         self.witness.wanted = Some(match to {
             Point::Position(wanted) => wanted,
-            Point::Time(_) | Point::Ago { .. } | Point::End => self.world.position(),
+            Point::Time(_) | Point::Ago { .. } | Point::Ahead(_) | Point::End => {
+                self.world.position()
+            }
         });
         Ok(())
     }

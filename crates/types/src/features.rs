@@ -313,6 +313,8 @@ features! {
     /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
     /// of an unfinished restore.
     guards_unfinished_restores: 7,
+    /// A world that is half restored takes no order about its outbox, settings, secrets, senders or webhooks.
+    unopened_worlds_take_no_orders: 9,
     // Nodes and seats.
 
     /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.

@@ -32,6 +32,7 @@ pub use clock::session_offset;
 pub use flips::Part;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
+pub use game::BEING_RESTORED;
 pub use game::Candidate;
 pub use game::QuotaUsage;
 pub use game::import_columns;

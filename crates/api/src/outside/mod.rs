@@ -38,6 +38,13 @@ impl Api<'_> {
         let OutsideRequest::Order(order) = request else {
             return Ok(self.read(world, ticket, pending, ToExecutor::Outside(ticket)));
         };
+        // Until the first step of its restore, which would erase the order, only the directory knows what the world is for.
+        if self.awaits_restore(world) {
+            return match pending.synced == Some(world) {
+                true => Err(ErrorCode::Unavailable.because(reprise_world::BEING_RESTORED)),
+                false => Ok(self.sync(world, ticket)),
+            };
+        }
         let bad = |problem| ErrorCode::BadArguments.because(problem);
         let order = match order {
             Order::Secret(name, Some(value)) => {

@@ -1,5 +1,6 @@
 //! `reprise changes`: a world's change feed, as JSON lines or as SQL that fills a table.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -7,10 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use reprise_archive::{Archive, ArchiveError, Timeline};
 use reprise_past::{Commit, ForeignPosition, LEAST_SUCCESSOR_POSITION, MissingTable, Past};
-use reprise_types::{Escaped, Position};
+use reprise_types::{Escaped, LogIndex, Position};
 
 use super::change_sql::SqlWriter;
 
+use super::lives::{Unopened, is_unopened};
 use super::{Namesakes, Source};
 use crate::api::path_step;
 
@@ -81,18 +83,59 @@ impl Gap {
     }
 }
 
+/// The lives that the name had when a feed began to follow it. Each that might still open has the end of its log.
+struct Rivals(BTreeMap<Timeline, Option<LogIndex>>);
+
+impl Rivals {
+    fn among(lives: &[Archive]) -> Result<Self> {
+        let mut rivals = BTreeMap::new();
+        for life in lives {
+            let end = life.end()?;
+            let may_open = lives.len() > 1 && life.deletion()?.is_none() && is_unopened(life)?;
+            rivals.insert(life.life(), may_open.then_some(end));
+        }
+        Ok(Self(rivals))
+    }
+
+    /// Whether another life than the feed's `own` has begun or opened since.
+    fn have_changed(&mut self, lives: &[Archive], own: Option<Timeline>) -> Result<bool> {
+        for life in lives.iter().filter(|it| Some(it.life()) != own) {
+            let has_changed = match self.0.get_mut(&life.life()) {
+                Some(Some(seen)) => {
+                    let end = life.end()?;
+                    std::mem::replace(seen, end) != end && !is_unopened(life)?
+                }
+                known => known.is_none(),
+            };
+            if has_changed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
 impl Changes {
-    pub(crate) fn run(self) -> Result<()> {
-        let lives = || {
+    /// A feed that follows waits for a world that is being restored.
+    fn open(&self) -> Result<(Past, Option<Rivals>)> {
+        let mut has_waited = false;
+        loop {
             let lives = self.follow.then(|| self.source.lives(&self.world));
-            anyhow::Ok(
-                lives
-                    .transpose()?
-                    .map(|it| Vec::from_iter(it.iter().map(Archive::life))),
-            )
-        };
-        let first_lives = lives()?;
-        let past = self.source.open(&self.world, Namesakes::TakeLatest)?;
+            let rivals = lives.map(|it| Rivals::among(&it?)).transpose()?;
+            match self.source.open(&self.world, Namesakes::TakeLatest) {
+                Err(error) if self.follow && error.is::<Unopened>() => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        eprintln!("note: waiting, since {error:#}");
+                    }
+                    thread::sleep(POLL_INTERVAL);
+                }
+                past => return Ok((past?, rivals)),
+            }
+        }
+    }
+
+    pub(crate) fn run(self) -> Result<()> {
+        let (past, mut rivals) = self.open()?;
         if let Some(cursor) = self.after {
             self.check(cursor, &past)?;
         }
@@ -123,11 +166,14 @@ impl Changes {
                 out.flush()?;
             }
             caught_up?;
-            let (Some(first), Some(lives)) = (&first_lives, lives()?) else {
-                return Ok(());
+            let Some(rivals) = &mut rivals else {
+                return past.recording.check_end();
             };
             let problem = "the world has been restored or has lost some of its past; begin again without --after";
-            ensure!(lives.iter().all(|it| first.contains(it)), problem);
+            ensure!(
+                !rivals.have_changed(&self.source.lives(&self.world)?, life)?,
+                problem
+            );
             thread::sleep(POLL_INTERVAL);
         }
     }
@@ -194,7 +240,29 @@ fn write_json(out: &mut impl Write, life: Option<Timeline>, commit: Commit<'_>) 
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use reprise_archive::{MemoryBucket, Stretch};
+    use reprise_types::Epoch;
+    use reprise_wal::Entry;
+
     use super::*;
+
+    #[test]
+    fn a_life_that_opens_is_news_to_a_feed_though_its_folder_was_there() {
+        let own = Archive::new(Arc::new(MemoryBucket::default()), "w", Timeline::first(1));
+        let lives = [own.clone(), own.in_life(Timeline::first(2))];
+        let log = |after| {
+            let (after, entries) = (LogIndex(after), vec![Entry::sealed(Epoch(1), b"")]);
+            lives[1].append(&Stretch { after, entries }).unwrap();
+        };
+        let mut rivals = Rivals::among(&lives).unwrap();
+        let mut have_changed = || rivals.have_changed(&lives, Some(own.life())).unwrap();
+
+        assert!(!have_changed());
+        log(5);
+        assert!(have_changed());
+    }
 
     #[test]
     fn a_feed_that_follows_waits_for_as_long_as_a_gap_is_being_filled() {

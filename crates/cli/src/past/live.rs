@@ -9,6 +9,9 @@ use crate::output::{list, plain};
 
 /// A recording that ends before the time asked for will do if the world has been idle ever since.
 pub(crate) fn state_at(past: &Past, point: Point, live: &Target) -> Result<State> {
+    if point == Point::End {
+        past.recording.check_end()?;
+    }
     guarded("--at", || past.state_at(point)).or_else(|error| {
         if let Some(&Unrecorded::LaterTime(end)) = error.downcast_ref()
             && let Some(hash) = hash_if_at(end, live)

@@ -14,6 +14,11 @@ use super::{Namesakes, past_of};
 
 pub(crate) const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
 
+/// The name's last opened world has been replaced, and the archive has no module for the new one.
+#[derive(Debug, thiserror::Error)]
+#[error("the latest is life {0}, which has yet to open, as far as the archive has it")]
+pub(crate) struct Unopened(Timeline);
+
 /// The worlds that have had one name.
 pub(crate) struct Lineage {
     name: String,
@@ -102,10 +107,26 @@ impl Lineage {
             problem.clone()
         );
         let life = self.life_of(count - 1)?;
+        if namesakes == Namesakes::TakeLatest {
+            self.check_not_replaced(&self.worlds[count - 1])?;
+        }
         if count > 1 {
             eprintln!("note: {problem}, and this is the latest; {ADVICE}");
         }
         Ok(life)
+    }
+
+    /// A restored world has a folder for an archive interval or more before that has its log.
+    fn check_not_replaced(&self, world: &Namesake) -> Result<()> {
+        for life in self.may_have_run()? {
+            let next = Namesake::read(std::slice::from_ref(&life), true)?;
+            let is_here = next.cluster().is_some() && next.cluster() == world.cluster();
+            ensure!(
+                !(next.follows(world) && (is_here || world.present().deletion()?.is_some())),
+                Unopened(life.life())
+            );
+        }
+        Ok(())
     }
 
     /// The present lives of the unopened worlds that were not deleted. One that was made just before its cluster was

@@ -255,13 +255,13 @@ pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
     if let Ok(position) = text.parse() {
         return Ok(Point::Position(Position(position)));
     }
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
     let point = match text.strip_suffix("ago").map(str::trim) {
         Some(age) => humantime::parse_duration(age).ok().and_then(|age| {
-            let now = UNIX_EPOCH.elapsed().ok()?;
             let [time, now] = [now.checked_sub(age)?, now].map(|it| Timestamp(0) + it);
             Some(Point::Ago { time, now })
         }),
-        None => reprise_query::read_time(text).map(Point::Time),
+        None => reprise_query::read_time(text).map(|it| Point::at(it, Timestamp(0) + now)),
     };
     point.ok_or(
         "give a position, `latest`, a time in UTC (2027-01-04T13:00:00Z) or an age (`15m ago`)",
@@ -283,8 +283,8 @@ mod tests {
         assert_eq!(at("-00:30"), point("2027-01-05 03:53:20"));
         for ending in [".173", ".173Z", ".173+00:00"] {
             assert_eq!(
-                at(ending),
-                Ok(Point::Time(Timestamp(1_799_119_400_173_000)))
+                at(ending).map(Point::time),
+                Ok(Some(Timestamp(1_799_119_400_173_000)))
             );
         }
     }

@@ -112,6 +112,7 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
+mod unopened;
 mod update_rate;
 mod upgrades;
 mod users_files;

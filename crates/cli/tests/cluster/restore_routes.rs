@@ -10,12 +10,12 @@ use crate::rig::{NODES, Stage, assert_says, wait_until};
 
 const NOTES: &str = "SELECT text FROM note";
 
-fn ask(stage: &Stage, method: &str, path: &str, body: &[u8]) -> Result<Json, String> {
+pub(crate) fn ask(stage: &Stage, method: &str, path: &str, body: &[u8]) -> Result<Json, String> {
     let send = |node| stage.http(node, method, path, &stage.token, body);
     (stage.insist(stage.running(), send).success()).map_err(|it| it.to_string())
 }
 
-fn fence(stage: &Stage) -> Json {
+pub(crate) fn fence(stage: &Stage) -> Json {
     ask(stage, "PUT", "worlds/mischief/fence?restore=7", b"").unwrap()
 }
 
@@ -29,7 +29,7 @@ fn wait_until_fenced(stage: &Stage) {
 }
 
 /// Replaces the world by its state at position 3, and returns its nonce.
-fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
+pub(crate) fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
     let answer = ask(stage, "GET", "restores", b"").unwrap();
     let bytes = hex::decode(answer["ledger"].as_str().unwrap()).unwrap();
     let mut ledger: Ledger = wire::decode(&bytes).unwrap();

@@ -11,8 +11,8 @@ use reprise_world::outside::{Dealings, END};
 use super::{
     DirectoryAt, Ending, Facts, Failure, Jobs, LifeId, Request, Rule, Standing, Work, jobs,
 };
-use crate::Point;
 use crate::failure::SharedError;
+use crate::{Point, Unrecorded, cause_of};
 
 pub(super) struct Session<'a> {
     pub facts: &'a dyn Facts,
@@ -100,8 +100,18 @@ impl<'a> Session<'a> {
     }
 
     pub(super) fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
-        let find = || self.facts.directory(cluster, at);
+        let find = || self.as_kept(at, |at| self.facts.directory(cluster, at));
         self.directories.get((cluster, at), find)
+    }
+
+    /// A time that a loss has given up cannot be asked for. But a plan that only looks back to one means what was kept.
+    fn as_kept<T>(&self, at: Point, read: impl Fn(Point) -> Result<T>) -> Result<T> {
+        read(at).or_else(|error| match cause_of(&error) {
+            Some(&Unrecorded::GivenUp { kept, .. }) if at != self.request.at => {
+                read(Point::Position(kept))
+            }
+            _ => Err(error),
+        })
     }
 
     pub(super) fn ending(&self, life: &LifeId) -> Result<Ending> {
@@ -112,7 +122,11 @@ impl<'a> Session<'a> {
         if at == Point::Position(Position(0)) {
             return Ok(Arc::default());
         }
-        let find = || Ok(Arc::new(self.facts.standing(life, at)?));
+        let find = || {
+            Ok(Arc::new(
+                self.as_kept(at, |at| self.facts.standing(life, at))?,
+            ))
+        };
         let standing = self.standings.get((life.nonce, at), find)?;
         match Point::Position(standing.position) {
             exact if exact == at => Ok(standing),
@@ -168,11 +182,31 @@ impl<'a> Session<'a> {
 
     /// Fails unless the recording has every input that the life had taken by the time that was asked for.
     pub(super) fn check_reaches(&self, life: &LifeId, time: Timestamp) -> Result<(), Failure> {
-        let reaches = self.request.assumes_idle
-            || self.lacks(Rule::Vouching)
-            || self.is_vouched_for(life, time)?
-            || self.facts.last_time(life)? >= Some(time);
-        reaches.then_some(()).ok_or(Failure::Behind)
+        if self.request.assumes_idle || self.lacks(Rule::Vouching) {
+            return Ok(());
+        }
+        let has_come = self.request.at != Point::Ahead(time) || self.has_come(time)?;
+        if has_come && self.is_vouched_for(life, time)? || self.facts.last_time(life)? >= Some(time)
+        {
+            return Ok(());
+        }
+        Err(match has_come {
+            true => Failure::Behind,
+            false => anyhow::Error::from(Unrecorded::Future).into(),
+        })
+    }
+
+    /// Whether some cluster's nodes or directory have reached a time.
+    fn has_come(&self, time: Timestamp) -> Result<bool> {
+        for cluster in self.facts.clusters()? {
+            let last_time = || self.facts.last_time(&LifeId::directory(cluster.id));
+            if cluster.last_heartbeat >= Some(time)
+                || cluster.has_directory && last_time()? >= Some(time)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether its deletion, its fence or its voters show that the recording lacks no input up to a time, by the nodes' clocks.

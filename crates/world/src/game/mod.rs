@@ -47,6 +47,7 @@ pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::QuotaUsage;
 pub(crate) use self::relapses::Relapses;
+pub use self::restoring::BEING_RESTORED;
 pub(crate) use self::restoring::in_steps;
 pub(crate) use self::retired::Retired;
 pub use self::scout::{ScoutRunner, ScoutView};

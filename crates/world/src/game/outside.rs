@@ -537,6 +537,14 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
+        // The order would spoil the hash that the restore must come to, and its next attempt would erase it.
+        if self.check_restoring().is_ok()
+            && Features::at(clock.revision).unopened_worlds_take_no_orders
+        {
+            return Ok(never_runs(
+                ErrorCode::Unavailable.because(crate::BEING_RESTORED),
+            ));
+        }
         if matches!(order, Order::RetryFailed(_))
             && let Err(error) = self.check_running()
         {

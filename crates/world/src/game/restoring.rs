@@ -176,6 +176,8 @@ pub(crate) fn in_steps<'a>(
     })
 }
 
+/// What an order is told until a restored world has opened.
+pub const BEING_RESTORED: &str = "that world is being restored; try again once it has opened";
 const NOT_BEGUN: &str = "the step belongs to no restore that has begun here";
 
 pub(super) fn load_closed(

@@ -35,4 +35,5 @@ mod stage;
 mod throttling;
 mod timers;
 mod traces;
+mod unopened;
 mod upgrades;

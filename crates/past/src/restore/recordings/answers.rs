@@ -30,6 +30,32 @@ fn directory_of(world: &World) -> Directory {
 }
 
 impl Recordings {
+    fn replay_directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
+        let id = LifeId::directory(cluster);
+        let world = match self.life(&id)?.state(at) {
+            Err(error) => {
+                return match (error.downcast_ref(), at.time()) {
+                    (Some(Unrecorded::Earlier(_)), Some(time)) => self.before_start(&id, time),
+                    _ => Err(error),
+                };
+            }
+            Ok(state) => state.world,
+        };
+        let mut directory = directory_of(&world);
+        if directory.position == Position(0) {
+            return Ok(DirectoryAt::NotFounded);
+        }
+        if !Features::at(world.revision()).records_restores {
+            if reprise_directory::newest_world(world.tables()) != WorldId::DIRECTORY {
+                return Ok(DirectoryAt::BeforeRevision8);
+            }
+            // One that has never listed a world has nothing to record, but it lacks the tables for that.
+            let blank = reprise_store::Store::new(reprise_directory::schema());
+            directory.tables = blank.tables().clone();
+        }
+        Ok(DirectoryAt::State(Arc::new(directory)))
+    }
+
     /// Why a directory's recording does not go back to a time. Its birth is when its copies began to archive it.
     fn before_start(&self, id: &LifeId, time: Timestamp) -> Result<DirectoryAt> {
         if self.birth(id)?.and_then(|it| it.time) > Some(time) {
@@ -73,29 +99,7 @@ impl Facts for Recordings {
     }
 
     fn directory(&self, cluster: FoundingId, at: Point) -> Result<DirectoryAt> {
-        let id = LifeId::directory(cluster);
-        let world = match self.life(&id)?.state(at) {
-            Err(error) => {
-                return match (error.downcast_ref(), at.time()) {
-                    (Some(Unrecorded::Earlier(_)), Some(time)) => self.before_start(&id, time),
-                    _ => Err(error),
-                };
-            }
-            Ok(state) => state.world,
-        };
-        let mut directory = directory_of(&world);
-        if directory.position == Position(0) {
-            return Ok(DirectoryAt::NotFounded);
-        }
-        if !Features::at(world.revision()).records_restores {
-            if reprise_directory::newest_world(world.tables()) != WorldId::DIRECTORY {
-                return Ok(DirectoryAt::BeforeRevision8);
-            }
-            // One that has never listed a world has nothing to record, but it lacks the tables for that.
-            let blank = reprise_store::Store::new(reprise_directory::schema());
-            directory.tables = blank.tables().clone();
-        }
-        Ok(DirectoryAt::State(Arc::new(directory)))
+        (self.directories).get((cluster, at), || self.replay_directory(cluster, at))
     }
 
     fn newest_world_by(&self, cluster: FoundingId, time: Timestamp) -> Result<WorldId> {
@@ -103,7 +107,9 @@ impl Facts for Recordings {
         let state = life
             .state(Point::Time(time))
             .or_else(|error| match error.downcast_ref() {
-                Some(&Unrecorded::Earlier(start)) => life.state(Point::Position(start)),
+                Some(
+                    &(Unrecorded::Earlier(position) | Unrecorded::GivenUp { kept: position, .. }),
+                ) => life.state(Point::Position(position)),
                 _ => Err(error),
             })?;
         Ok(reprise_directory::newest_world(state.world.tables()))

@@ -99,26 +99,33 @@ impl Recording for FixedArchive {
                 Unrecorded::Earlier(oldest.position)
             );
         }
-        let mut through = after;
-        let mut reads = segments.into_iter().filter_map(move |name| {
-            let after = through;
-            through = through.max(name.last);
-            (name.last > after).then_some((name, after))
-        });
+        let mut reads = (self.archive).reads(segments, after, self.snapshots.last().copied());
         // What is fetched beyond the point may be damaged, which matters only once it is wanted.
-        let mut fetched = VecDeque::new();
+        let (mut fetched, mut gap) = (VecDeque::new(), None);
         Ok(Box::new(std::iter::from_fn(move || {
-            if fetched.is_empty() {
-                let next = Vec::from_iter(reads.by_ref().take(PREFETCHED_SEGMENTS));
+            if fetched.is_empty() && gap.is_none() {
+                let next = reads.by_ref().take(PREFETCHED_SEGMENTS);
+                let next =
+                    Vec::from_iter(next.map_while(|it| it.map_err(|it| gap = Some(it)).ok()));
                 let read = |&(name, after): &_| self.archive.read_beyond(name, after);
                 fetched = jobs::map(&*self.jobs, Work::Fetch, &next, read).into();
             }
-            fetched.pop_front().map(|it| Ok(it?))
+            let next = fetched.pop_front().or_else(|| gap.take().map(Err));
+            next.map(|it| Ok(it?))
         })))
+    }
+
+    fn earlier_eras(&self) -> Result<Vec<Archive>> {
+        self.archive.earlier_eras()
     }
 
     /// The planner decides what must be vouched for.
     fn was_idle(&self, _: LogIndex, _: Timestamp) -> Result<bool> {
+        Ok(true)
+    }
+
+    /// It decides this too.
+    fn has_come(&self, _: Timestamp) -> Result<bool> {
         Ok(true)
     }
 

@@ -66,7 +66,7 @@ pub(super) fn all_peers(world: &World) -> Dealings {
 impl Past {
     /// For something that holds at `end`, and has ever since it first did. If it did not hold just before a state,
     /// `holds` is also shown what the input between has heard. It fails as [`Unrecorded::Earlier`] if the recording
-    /// begins too late.
+    /// begins too late, and as [`Unrecorded::Later`] if it ends too soon.
     pub(super) fn first_turn_by(
         &self,
         end: Position,
@@ -99,6 +99,8 @@ impl Past {
                 break;
             }
         }
+        let reached = cursor.world.position();
+        ensure!(!cursor.has_ended(), Unrecorded::Later(reached));
         Ok(Rollback {
             before: cursor.input_start(),
             time: cursor.world.time(),

@@ -94,8 +94,9 @@ impl RecordedLife {
         holds: impl Fn(&World, Option<&Dealings>) -> bool,
     ) -> Result<Rollback> {
         let mut end = end;
-        for past in self.pasts() {
+        for (place, past) in self.pasts().enumerate() {
             match guarded(|| past.first_turn_by(end, &holds)) {
+                Err(error) if place == 0 && self.is_folder_behind && is_beyond_the_end(&error) => {}
                 Err(error) => end = end.min(start_of(&error).ok_or(error)?),
                 turn => return turn,
             }

@@ -8,6 +8,8 @@ mod fixed;
 mod hearing;
 mod kept;
 mod life;
+mod settings;
+mod watched;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,8 +23,9 @@ use reprise_world::World;
 use self::fixed::FixedArchive;
 use self::kept::KeptStates;
 use self::life::{RecordedLife, guarded};
+use self::watched::WatchedBucket;
 use super::session::Memo;
-use super::{Birth, Jobs, LifeId, Plan, Planned, Refusal, Request, Scope, Work, jobs};
+use super::{Birth, DirectoryAt, Jobs, LifeId, Plan, Refusal, Request, Scope, Work, jobs};
 use crate::{Past, Point, Recording, State, Unrecorded};
 
 /// See the [module](self). It fixes the end of each archive when it first reads that, so it serves for one attempt.
@@ -34,6 +37,8 @@ pub struct Recordings {
     /// The states that fit in this much stay in memory until they are [taken](Self::state). The rest are replayed again.
     pub keep_bytes: u64,
     bucket: Option<Arc<dyn Bucket>>,
+    /// The same one.
+    watched: Option<Arc<WatchedBucket>>,
     runtime: Arc<Runtime>,
     jobs: Arc<dyn Jobs>,
     heartbeats: HeartbeatCache,
@@ -41,6 +46,7 @@ pub struct Recordings {
     folders: BTreeMap<u64, (Arc<Past>, Option<Birth>)>,
     names: Memo<String, Arc<Vec<Archive>>>,
     lives: Memo<u64, Arc<RecordedLife>>,
+    directories: Memo<(FoundingId, Point), DirectoryAt>,
     /// The lives that have been seen at a revision which records restores.
     recorded: Mutex<BTreeSet<u64>>,
     kept: Mutex<KeptStates>,
@@ -57,11 +63,13 @@ impl Recordings {
         runtime: Arc<Runtime>,
         jobs: Arc<dyn Jobs>,
     ) -> Self {
+        let watched = bucket.map(|it| Arc::new(WatchedBucket::new(it)));
         Self {
             threads: 1,
             may_run_on: true,
             keep_bytes: 0,
-            bucket,
+            bucket: watched.clone().map(|it| it as Arc<dyn Bucket>),
+            watched,
             runtime,
             jobs,
             heartbeats: HeartbeatCache::default(),
@@ -69,6 +77,7 @@ impl Recordings {
             folders: BTreeMap::new(),
             names: Memo::default(),
             lives: Memo::default(),
+            directories: Memo::default(),
             recorded: Mutex::default(),
             kept: Mutex::default(),
         }
@@ -92,8 +101,15 @@ impl Recordings {
         self.folders.insert(nonce, (past, birth));
     }
 
-    /// [Plans](super::plan) a restore from these.
+    /// [Plans](super::plan) a restore from these. It fails if any of them could not be asked, whatever came of that.
     pub fn plan(&self, request: &Request) -> Result<Plan, Refusal> {
+        let plan = self.plan_with_settings(request);
+        (self.watched.as_ref())
+            .map_or(Ok(()), |it| it.check())
+            .and(plan)
+    }
+
+    fn plan_with_settings(&self, request: &Request) -> Result<Plan, Refusal> {
         let mut plan = super::plan(self, &*self.jobs, request)?;
         if request.at == Point::End {
             return Ok(plan);
@@ -101,7 +117,7 @@ impl Recordings {
         let is_listed = matches!(request.scope, Scope::All { .. }) && request.listing.is_none();
         let terms = jobs::map(&*self.jobs, Work::Fetch, &plan.worlds, |world| {
             let mut world = world.clone();
-            match self.update_settings(&mut world, is_listed) {
+            match self.update_settings(&mut world, request.at, is_listed) {
                 Ok(()) => Ok((world.name, world.settings)),
                 Err(error) => Err(Refusal::of(&world.name, error)),
             }
@@ -114,25 +130,6 @@ impl Recordings {
             (pending.terms.0) = terms.get(&pending.name).unwrap_or(&pending.terms.0).clone();
         }
         Ok(plan)
-    }
-
-    /// An earlier time undoes play, and not what the operator has since decided of a world's access and quota.
-    fn update_settings(&self, world: &mut Planned, is_listed: bool) -> Result<()> {
-        let life = self.life(&world.from)?;
-        let archive = life.present().map(|it| &it.archive);
-        if let Some(archive) = archive.filter(|_| is_listed)
-            && archive.settings_stamp()?.is_some()
-        {
-            let latest = archive.settings()?;
-            world.settings.testers = latest.testers;
-            world.settings.template = latest.template;
-            world.settings.quota_bytes = latest.quota_bytes.or(world.settings.quota_bytes);
-        }
-        let is_lifted = |it: &Past| it.has_lifted_quota(world.position).unwrap_or(false);
-        if world.settings.quota_bytes.is_some() && life.pasts().next().is_some_and(is_lifted) {
-            world.settings.quota_bytes = None;
-        }
-        Ok(())
     }
 
     /// The state that a world is to be filled from.

@@ -16,7 +16,7 @@ use super::{Fleet, needs, passes};
 use crate::studio::RUNTIME;
 
 /// The west gives up its last entries, and goes on in an archive that begins with a snapshot of what it keeps.
-fn lose_entries(fleet: &mut Fleet, count: usize) {
+pub(super) fn lose_entries(fleet: &mut Fleet, count: usize) {
     let mut old = fleet.worlds.remove("west").unwrap();
     let archive = old.archive.in_life(Timeline {
         era: 1,

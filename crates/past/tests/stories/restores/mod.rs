@@ -12,6 +12,7 @@ mod peers;
 mod requests;
 mod sequels;
 mod tenants;
+mod unreadable;
 mod unrecorded;
 mod vouching;
 
