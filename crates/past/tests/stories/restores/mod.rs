@@ -13,6 +13,7 @@ mod peers;
 mod requests;
 mod sequels;
 mod tenants;
+mod unreadable;
 mod unrecorded;
 mod vouching;
 
