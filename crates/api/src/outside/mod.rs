@@ -35,13 +35,12 @@ impl Api<'_> {
         if auth.is_confined() {
             return self.any_voter(Some(world)).map(Step::Redirect);
         }
-        if let OutsideRequest::SealedSecret(name, sealed) = request {
-            let order = Order::Secret(name.clone(), Some(sealed.clone()));
-            self.check_reaches_outside(world)?;
-            return self.propose(world, ticket, pending, Action::Outside(order), Type::UNIT);
-        }
-        let OutsideRequest::Order(order) = request else {
-            return Ok(self.read(world, ticket, pending, ToExecutor::Outside(ticket)));
+        let (order, is_sealed) = match request {
+            OutsideRequest::Order(order) => (order, false),
+            OutsideRequest::SealedSecret(name, sealed) => {
+                (&Order::Secret(name.clone(), Some(sealed.clone())), true)
+            }
+            _ => return Ok(self.read(world, ticket, pending, ToExecutor::Outside(ticket))),
         };
         // Until the first step of its restore, which would erase the order, only the directory knows what the world is for.
         if self.awaits_restore(world) {
@@ -52,7 +51,7 @@ impl Api<'_> {
         }
         let bad = |problem| ErrorCode::BadArguments.because(problem);
         let order = match order {
-            Order::Secret(name, Some(value)) => {
+            Order::Secret(name, Some(value)) if !is_sealed => {
                 let sealed = auth.seal_secret(&pending.name, name, &String::from_utf8_lossy(value));
                 Order::Secret(name.clone(), Some(sealed.into()))
             }

@@ -22,7 +22,6 @@ mod rule;
 mod search;
 mod selection;
 mod session;
-mod strict;
 mod trial;
 mod whole;
 
@@ -44,7 +43,6 @@ pub use self::recordings::Recordings;
 pub use self::refusal::{Failure, Objection, Reason, Refusal};
 pub use self::rule::Rule;
 use self::session::Session;
-use self::strict::StrictFacts;
 pub use self::trial::Trial;
 use crate::Point;
 use crate::limits::{LEAST_USUAL_LAG, USUAL_LAG_INTERVALS};
@@ -196,12 +194,10 @@ impl Request {
 
 /// Decides what a restore is to do. It reads nothing but the facts and the request.
 pub fn plan(facts: &dyn Facts, jobs: &dyn Jobs, request: &Request) -> Result<Plan, Refusal> {
-    let facts = StrictFacts::new(facts);
-    let session = Session::new(&facts, jobs, request)?;
-    let plan = match &request.scope {
+    let session = Session::new(facts, jobs, request)?;
+    match &request.scope {
         Scope::All { except } => whole::restore_all(&session, except),
         Scope::Named(wanted) => named::restore_named(&session, wanted),
         Scope::Copies(wanted) => named::copy(&session, wanted),
-    };
-    facts.check().and(plan)
+    }
 }
