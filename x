@@ -18,7 +18,7 @@ Usage: ./x COMMAND
   soak [WORD]   Run the tests on real nodes that are new or changed since main, or those named,
                 a hundred times on busy cores (./x soak --help)
   nightly [P]   Run the long hunts, or only those named: seeds, planted, chaos, soak, slow, model,
-                known-bugs, fuzz, advisories, systems, packages
+                restores, known-bugs, fuzz, advisories, systems, packages
   known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   sim-modules   Build again the modules that the simulator plays, which reshuffles its seeds
@@ -396,7 +396,7 @@ same_trace() {
 # One part's failure does not keep the others from running.
 nightly() {
     local part parts=("$@") failed=()
-    [ $# != 0 ] || parts=(model slow soak seeds planted chaos known-bugs fuzz advisories systems packages)
+    [ $# != 0 ] || parts=(model slow soak seeds planted chaos restores known-bugs fuzz advisories systems packages)
     for part in "${parts[@]}"; do
         declare -F "nightly_${part//-/_}" >/dev/null || fail "nightly has no part \`$part\`: see ./x help"
     done
@@ -438,6 +438,16 @@ nightly_chaos() {
         "$target/release/reprise-chaos" --seconds "${NIGHTLY_CHAOS_SECONDS:-180}" --seed "$RANDOM" ${kind:+"$kind"} || status=1
     done
     return $status
+}
+
+# An operator's random histories on real nodes. A history's first line has its seed.
+nightly_restores() {
+    local first=$(($(date +%s) * 1000))
+    prepare_known_bugs
+    build
+    seq "$first" $((first + ${NIGHTLY_RESTORE_HISTORIES:-24} - 1)) |
+        REPRISE=$target/release/reprise PROJECT=$PWD xargs -n 1 -P $((($(nproc) + 3) / 4)) \
+            python3 -B tests/known-bugs/operator-1/restore_histories.py
 }
 
 nightly_soak() {

@@ -10,8 +10,10 @@ The checks know nothing of how restores are planned. They compare the worlds' ro
 - Each coin is one message. A delivered coin is in one world, a refused one is in none, and none comes from nowhere.
   A deleted world may count as it ended or not at all, whichever makes the count right.
 - A restored world has every write from before its moment, none from after it, and its terms, quota and access.
+  It is closed if the life that it comes from was last seen closed, or the last that had its name.
 - Exactly the worlds of the moment come back, others are left alone, and no position goes down.
 - A dry run's verdict is the real run's. A refusal deletes nothing, leaves no fence, and names a remedy that works.
+- With a wrong time, a lesser token or a bad file, a restore gives what was asked or leaves the cluster as it was.
 """
 import collections
 import contextlib
@@ -19,6 +21,7 @@ import datetime
 import itertools
 import json
 import os
+import pathlib
 import random
 import re
 import subprocess
@@ -42,6 +45,9 @@ TRAITS = {
     "one": 0.3,  # A cluster has one node.
     "rewind": 0.0,  # Worlds are poisoned and rewound. $REPRISE must be a debug build.
     "upgrade": 0.0,  # The first cluster runs $REPRISE_OLD. Within a third of the steps it is upgraded or lost.
+    "slips": 0.6,  # Some restores are given a time before the first world, or one that has yet to come.
+    "tokens": 0.6,  # Some are made with issued tokens, which may not be enough.
+    "damage": 0.6,  # During some, one file of the archive is missing or has a wrong bit.
 }
 NAMES, TEMPLATE, TESTER = "abcde", "arena", "ab" * 16
 TERMS = ("closed", "testers", "quota_bytes", "template", "match")
@@ -114,11 +120,13 @@ class Wanted:
     least: set[str]
     most: set[str] | None
     terms: list[Json]
+    must_be_closed: bool = False
 
     def differences(self, view: View) -> dict[str, object]:
         found = {
             "lost write": sorted(self.least - view.facts),
             "undone write": sorted(view.writes - self.most) if self.most is not None else [],
+            "opened": self.must_be_closed and not view.terms["closed"],
             "terms": {key: view.terms[key] for key in TERMS if view.terms[key] not in [it[key] for it in self.terms if key in it]},
         }
         return {kind: it for kind, it in found.items() if it}
@@ -311,13 +319,14 @@ class History:
     def to_its_end(self, life: str) -> Wanted:
         return Wanted(life, self.seen[life].facts | self.traffic.acknowledged[life], None, [self.seen[life].terms])
 
-    def kept_terms(self, name: str) -> list[Json]:
-        """A name may keep a quota that it has had since, and stays closed if it has been closed."""
-        earlier = [it.terms for it in self.seen.values() if it.name == name]
-        return [{key: it[key] for key in ("quota_bytes", *["closed", "testers"] * bool(it["closed"]))} for it in earlier]
+    def with_later_terms(self, name: str, wanted: Wanted) -> Wanted:
+        """What the operator has decided since the moment stands: for the life itself, and a name's quota and closing."""
+        own, namesakes = self.seen[wanted.life].terms, [it.terms for it in self.seen.values() if it.name == name]
+        later = [{key: it[key] for key in ("quota_bytes", *["closed", "testers"] * bool(it["closed"] or it is own))} for it in namesakes]
+        return replace(wanted, terms=wanted.terms + later, must_be_closed=bool(own["closed"] or namesakes[-1]["closed"]))
 
     def wanted_at(self, moment: Moment) -> dict[str, Wanted]:
-        return {name: replace(it, terms=it.terms + self.kept_terms(name)) for name, it in moment.wanted().items()}
+        return {name: self.with_later_terms(name, it) for name, it in moment.wanted().items()}
 
     # Checks.
 
@@ -572,17 +581,86 @@ class History:
         names, known = [new_name] if new_name else list(wanted), {}
         for name, it in wanted.items():
             if it:
-                terms = it.terms + self.kept_terms(name)
+                it = self.with_later_terms(name, it)
+                terms = it.terms.copy()
                 terms += [{**it.terms[0], "quota_bytes": None}] * bool(new_name)
                 # A match that has ended comes back as an ordinary world.
                 has_ended = name not in earlier or earlier[name].life != it.life or it.life in self.deleted
                 terms += [{**it.terms[0], "match": None}] * has_ended
-                known[new_name or name] = replace(it, terms=terms)
+                known[new_name or name] = replace(it, terms=terms, must_be_closed=it.must_be_closed and not new_name)
         self.look()
         self.compare(known)
         others, before = [{name: it.life for name, it in views.items() if name not in names} for views in (self.live, earlier)]
         if others != before:
             fatal("other worlds changed", f"{before} became {others}")
+
+    # Restores that may well be refused.
+
+    def state_of_directory(self) -> tuple[dict[str, str], int]:
+        return self.listing(), self.get("GET", "/v1/restores")["generation"]
+
+    def venture(self, words: list[str], has_dry_run: bool = True) -> bool:
+        """Says whether it passed. If not, it must have changed nothing."""
+        before = self.state_of_directory()
+        dry_code = self.run("restore", *words, "--dry-run")[0] if has_dry_run else None
+        code, _ = self.run("restore", *words)
+        if has_dry_run and bool(code) != bool(dry_code):
+            fault("dry run", f"it gave {dry_code}, and the restore {code}")
+        if code and self.state_of_directory() != before:
+            fatal("refusal changed the directory", f"{before} became {self.state_of_directory()}")
+        if code:
+            self.check_refusal(before[0], SERVES_WITHIN_S)
+        return not code
+
+    def slip(self) -> None:
+        worlds = self.dice.choice([["--all"], ["--world", self.dice.choice(self.traders()).name]])
+        at = self.dice.choice(["3h ago", "2020-01-01T00:00:00Z", "2099-01-01T00:00:00Z"])
+        COUNTS["wrong times"] += 1
+        if self.venture([*worlds, "--replace", "--at", at]):
+            fatal("wrong time", f"a restore to {at} has passed")
+
+    def by_token(self) -> None:
+        one, earlier, name = self.dice.choice(self.traders()), self.live, f"token{next(self.serial)}"
+        grant = self.dice.choice([["*", "--write"], [one.name, "--write"], [one.name], ["other", "--write"], ["*", "--write", "--max-worlds", "1"]])
+        code, text = self.run("token", "issue", name, "--worlds", *grant, "--json", is_noted=False)
+        if code:
+            return
+        with self.lull():
+            has_passed = self.venture(["--world", one.name, "--replace", "--token", objects(text)[0]["token"]])
+            COUNTS["tokens' restores" if has_passed else "tokens refused"] += 1
+            if has_passed:
+                self.check_restored({one.name: self.to_its_end(one.life)}, earlier, None, False)
+            elif grant == ["*", "--write"]:
+                fault("refused", "a token that covers every world")
+
+    @contextlib.contextmanager
+    def bad_file(self, life: View) -> Iterator[None]:
+        """One of the life's or the directory's. The nodes may write it again meanwhile."""
+        folder = pathlib.Path(ARCHIVE, self.dice.choice([f"{life.name}/{life.life}"] * 3 + [".directory"]))
+        files = sorted(it for it in folder.rglob("*") if it.is_file() and not it.name.startswith("."))
+        with contextlib.ExitStack() as undo:
+            with contextlib.suppress(FileNotFoundError, IndexError):
+                path = self.dice.choice(files)
+                whole = path.read_bytes()
+                flips = self.dice.random() < 0.4 and bool(whole)
+                bad = whole[:len(whole) // 2] + bytes([whole[len(whole) // 2] ^ 1]) + whole[len(whole) // 2 + 1:] if flips else None
+                note(f"{path.relative_to(ARCHIVE)} {'has a wrong bit' if flips else 'is missing'}")
+                path.write_bytes(bad) if bad else path.unlink()
+                undo.callback(lambda: (path.exists() and path.read_bytes() != bad) or path.write_bytes(whole))
+            yield
+
+    def damaged(self) -> None:
+        moment, earlier = self.dice.choice(self.moments[-3:]), self.live
+        one = self.dice.choice(list(moment.before.values()))
+        is_all = self.dice.random() < 0.6 or not is_trader(one.name)
+        with self.lull():
+            with self.bad_file(one):
+                has_passed = self.venture([*(["--all"] if is_all else ["--world", one.name]), "--replace", "--at", moment.time], False)
+            COUNTS["restores beside a bad file" if has_passed else "refusals beside a bad file"] += 1
+            if has_passed and is_all:
+                self.check_all(self.wanted_at(moment))
+            elif has_passed:
+                self.check_restored({one.name: moment.wanted()[one.name]}, earlier, None, False)
 
     # Restores of every world.
 
@@ -679,15 +757,18 @@ class History:
             threading.Thread(target=self.traffic.run, args=[random.Random(self.dice.random())], daemon=True).start()
         plain = {self.new: 4, self.trade: 8, self.mark: 5, self.hold: 1, self.set_terms: 2, self.delete: 2, self.copy: 0.4}
         restores = {self.back: 6, self.again: 2, self.revive: 3, self.all_back: 1.5, self.lose: 2, self.rewind: 4 * ("rewind" in self.traits)}
-        weights = {**plain, **restores, self.kill_node: 2 * ("kills" in self.traits)}
+        ventures = {self.slip: 1.5 * ("slips" in self.traits), self.by_token: 2 * ("tokens" in self.traits), self.damaged: 3 * ("damage" in self.traits)}
+        weights = {**plain, **restores, self.kill_node: 2 * ("kills" in self.traits), **ventures}
         for index in range(steps):
             while len(self.traders()) < (2 if index else 4):
                 self.new()
             if index == steps // 3 and self.program != REPRISE:
                 self.dice.choice([self.upgrade, self.lose])()
             step = self.dice.choices(list(weights), list(weights.values()))[0] if index else self.mark
+            if step in ventures and self.program != REPRISE:
+                continue
             step()
-            if step in restores and self.dice.random() < 0.7:
+            if step in restores | ventures and self.dice.random() < 0.7:
                 self.count()
         self.count()
 
