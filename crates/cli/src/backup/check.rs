@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use reprise_archive::Archive;
 use reprise_directory::{Allowance, Arrival, Ledger, Life, Record, RoomRequest};
 use reprise_past::restore::{Facts, Failure, LifeId, Planned, Refusal, Trial};
 use reprise_types::input::Restoration;
@@ -184,7 +185,10 @@ fn check_worlds(flags: &Restore, decision: &Decision) -> Result<()> {
 /// Fails unless each --life is restored, and may be.
 fn check_lives(flags: &Restore, decision: &Decision) -> Result<()> {
     let planned = decision.plan.worlds.iter();
-    let planned = BTreeMap::from_iter(planned.map(|it| (it.from.nonce, &*it.from.name)));
+    let directories = decision.recordings.clusters()?.into_iter();
+    let directories = directories.map(|it| (it.id.0, Archive::DIRECTORY));
+    let planned = planned.map(|it| (it.from.nonce, &*it.from.name));
+    let planned = BTreeMap::from_iter(planned.chain(directories));
     let live = (decision.site.ledger.iter()).flat_map(|it| it.worlds.values());
     let restored = BTreeSet::from_iter(live.filter_map(|it| Some(it.parent?.life)));
     for life in &flags.source.life {
@@ -246,7 +250,7 @@ fn check_access(flags: &Restore, decision: &Decision, record: &Record) -> Result
         .filter(|it| planned.contains(&it.name))
     {
         let was_closed =
-            (decision.namesakes.get(&pending.name)).is_some_and(|it| it.testers.is_some());
+            (decision.holders.get(&pending.name)).is_some_and(|it| it.settings.testers.is_some());
         ensure!(
             !was_closed || pending.terms.0.testers.is_some() || flags.access().is_some(),
             "`{}` is closed, and this would open it; give --open or --closed",
@@ -275,7 +279,7 @@ fn check_grant(
     let keeps_terms = Features::at(allowance.revision).tokens_restores_keep_terms;
     for pending in &record.pending {
         let (name, wanted) = (&pending.name, &pending.terms.0);
-        let had = decision.namesakes.get(name).cloned().unwrap_or_default();
+        let had = (decision.holders.get(name).map(|it| it.settings.clone())).unwrap_or_default();
         ensure!(
             wanted.match_of.is_none() || keeps_terms && had.match_of.is_some(),
             "this token cannot make `{name}` a match again; use the cluster's admin token, or a new name with --as"

@@ -2,14 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::iter::successors;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use reprise_directory::{Allowance, FENCE_LEASE, Ledger, Life, Place, Record, RoomRequest};
+use reprise_os::signal::STOP_SIGNALS;
 use reprise_types::{LogIndex, WorldNonce, wire};
 use serde_json::Value as Json;
+use signal_hook::flag;
+use signal_hook::low_level::emulate_default_handler;
 
 use crate::api::{Cluster, Refusal, Request, Target};
 use crate::output::plain;
@@ -18,6 +23,8 @@ use crate::output::plain;
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A fence is renewed this many times within its lease.
 const RENEWALS: u32 = 6;
+/// How soon a command that holds fences notices that it has been told to stop.
+const SIGNAL_PAUSE: Duration = Duration::from_millis(50);
 
 /// What counts in the cluster now. It fails, and says what is needed, if the cluster cannot record a restore.
 pub(super) fn ledger(cluster: &Cluster) -> Result<Ledger> {
@@ -142,13 +149,32 @@ pub(super) struct Fence {
 }
 
 impl Fences<'_> {
-    /// Keeps the fences that `work` puts up for as long as it takes, and then lifts those whose worlds are left.
-    pub(super) fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+    /// Keeps the fences that `work` puts up for as long as it takes, and then lifts those whose worlds are left. So it
+    /// does if the command is told to stop, which a second signal makes it do at once.
+    pub(super) fn during<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let (stops_at_once, signal) = (Arc::<AtomicBool>::default(), Arc::<AtomicUsize>::default());
+        for number in STOP_SIGNALS {
+            flag::register_conditional_default(number, stops_at_once.clone())?;
+            flag::register_usize(number, signal.clone(), number as usize)?;
+            flag::register(number, stops_at_once.clone())?;
+        }
+        let stop_if_told = || {
+            if let number @ 1.. = signal.load(Ordering::SeqCst) {
+                self.lift();
+                _ = emulate_default_handler(number as i32);
+            }
+        };
         let (done, is_done) = mpsc::channel::<()>();
         let renew = move || {
-            while is_done.recv_timeout(FENCE_LEASE / RENEWALS) == Err(RecvTimeoutError::Timeout) {
-                // A fence that lapses only has the record refused.
-                _ = (self.cluster).send(&Request::put(format!("restores/{}/fences", self.id), ""));
+            let mut renewed_at = Instant::now();
+            while is_done.recv_timeout(SIGNAL_PAUSE) == Err(RecvTimeoutError::Timeout) {
+                stop_if_told();
+                if renewed_at.elapsed() >= FENCE_LEASE / RENEWALS {
+                    // A fence that lapses only has the record refused.
+                    _ = (self.cluster)
+                        .send(&Request::put(format!("restores/{}/fences", self.id), ""));
+                    renewed_at = Instant::now();
+                }
             }
         };
         let outcome = thread::scope(|scope| {
@@ -159,6 +185,8 @@ impl Fences<'_> {
             outcome
         });
         self.lift();
+        stops_at_once.store(true, Ordering::SeqCst);
+        stop_if_told();
         outcome
     }
 

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use reprise_directory::{Ledger, Place};
-use reprise_past::restore::{LifeId, Planned};
-use reprise_past::{Point, State};
-use reprise_types::Position;
+use reprise_past::restore::{Facts, LifeId, Planned};
+use reprise_past::{Point, State, Unrecorded, cause_of};
+use reprise_types::{Position, Timestamp};
 use serde_json::Value as Json;
 
 use super::planning::Decision;
 use super::restore::Restore;
-use super::{directory, transfer};
+use super::{directory, settings, transfer};
 use crate::access::Access;
 use crate::api::{Request, Target};
 use crate::output::Output;
@@ -34,6 +34,10 @@ pub(super) struct Filling<'a> {
     pub source: Place,
     /// It takes the place of the record's.
     pub access: Option<Access>,
+    /// The nodes that are to have read copies.
+    pub read_copies: &'a [String],
+    /// The world's time goes on from here, if its state's is earlier.
+    pub least_time: Option<Timestamp>,
     /// Whether the world is created even on crammed nodes.
     pub is_forced: bool,
     /// How long the nodes are given to free the room of the worlds that have been deleted.
@@ -49,7 +53,8 @@ impl Filling<'_> {
         let has_accepted_loss = directory::has_accepted_loss(self.ledger, self.source.life);
         state.world.prepare_successor(has_accepted_loss);
         (self.staging.iter()).for_each(|&is_sure| state.world.prepare_for_staging(is_sure));
-        filled.opened_at = transfer::send_state(state, &new, self.room_timeout, output)?;
+        let sending = (self.least_time, self.room_timeout);
+        filled.opened_at = transfer::send_state(state, &new, sending, output)?;
         Ok(filled)
     }
 
@@ -72,8 +77,19 @@ impl Filling<'_> {
         if let Some(access) = self.access.as_ref().filter(|it| **it != filled.access) {
             filled.access = Access::in_answer(&access.give_to(&new)?);
         }
+        settings::add_read_copies(&new, self.read_copies);
         Ok((new, filled))
     }
+}
+
+/// The latest time that any world of a planned one's name has had. Clocks that were once ahead may have left it there.
+pub(super) fn last_time_of_name(facts: &dyn Facts, world: &Planned) -> Result<Option<Timestamp>> {
+    // Damage after the point stops no restore.
+    let lives = facts.lives(&world.name)?;
+    Ok(lives
+        .iter()
+        .filter_map(|it| facts.last_time(it).ok()?)
+        .max())
 }
 
 /// The requests that give a world with no module its senders, settings and secrets again.
@@ -82,6 +98,10 @@ pub(super) fn bare_orders(
     decision: &Decision,
     world: &Planned,
 ) -> Result<Vec<Request>> {
+    // A match gets all that from its template.
+    if world.settings.match_of.is_some() {
+        return Ok(Vec::new());
+    }
     // A record names the first of the lives that have had no module, and the latest has what was ordered last.
     let recorded = decision.plan.record.iter().flat_map(|it| &it.lives);
     let rows = (decision.site.ledger.iter()).flat_map(|it| it.lives.values());
@@ -92,9 +112,10 @@ pub(super) fn bare_orders(
     let at = flags.at.time().map_or(Point::End, |_| flags.at);
     let mut last = decision.recordings.bare_state(&world.from, at)?;
     for life in successors {
-        let state = decision.recordings.bare_state(&LifeId::from(life), at)?;
-        if state.time() > last.time() {
-            last = state;
+        match decision.recordings.bare_state(&LifeId::from(life), at) {
+            Ok(state) if state.time() > last.time() => last = state,
+            Err(error) if cause_of::<Unrecorded>(&error).is_none() => return Err(error),
+            _ => {}
         }
     }
 

@@ -91,6 +91,7 @@ impl Lister<'_> {
             cluster,
             worlds,
             deleted,
+            names,
         })
     }
 

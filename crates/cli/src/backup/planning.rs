@@ -6,12 +6,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use reprise_archive::Archive;
 use reprise_directory::Ledger;
 use reprise_past::Point;
 use reprise_past::restore::{
     Facts, Plan, Recordings, Refusal, Replaced, Request, Scope, Wanted, wanted_by,
 };
-use reprise_types::settings::WorldSettings;
 
 use super::choice::{self, Origin, Records};
 use super::directory::{self, Fence, unless_gone};
@@ -19,7 +19,7 @@ use super::jobs::{REQUESTS, Threads, side_by_side};
 use super::listing::Lister;
 use super::restore::Restore;
 use super::site::Site;
-use super::terms;
+use super::terms::{self, Holder};
 use crate::access::Access;
 use crate::output::Output;
 
@@ -41,8 +41,8 @@ pub(super) struct Decision {
     pub origins: Vec<Origin>,
     /// The cluster before the plan.
     pub site: Site,
-    /// What the live or pending worlds have now whose names the plan takes.
-    pub namesakes: BTreeMap<String, WorldSettings>,
+    /// Those of the names that the plan takes.
+    pub holders: BTreeMap<String, Holder>,
     /// Whether the worlds go closed to a cluster that has had nothing to do with theirs.
     pub is_staging: bool,
 }
@@ -125,13 +125,13 @@ impl<'a> Planner<'a> {
             };
         }
         let mut plan = self.ask(&recordings, request, &except)?;
-        let namesakes = terms::settle(flags, site, &recordings, &mut plan)?;
+        let holders = terms::settle(flags, site, &recordings, &mut plan)?;
         Ok(Decision {
             plan,
             recordings,
             origins,
             site: site.clone(),
-            namesakes,
+            holders,
             is_staging,
         })
     }
@@ -217,7 +217,7 @@ impl<'a> Planner<'a> {
         let (flags, source) = (self.flags, &self.flags.source);
         let mut names = flags.names();
         if !flags.all {
-            choice::check_lives(source, names.iter().copied())?;
+            choice::check_lives(source, names.iter().copied().chain([Archive::DIRECTORY]))?;
         }
         names.retain(|it| {
             site.filled

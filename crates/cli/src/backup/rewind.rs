@@ -191,6 +191,7 @@ impl Rewind {
             Err(refusal) if refusal.is_not_found() => return Ok(Survey::default()),
             answer => answer?,
         };
+        let read_copies = settings::read_copies(&copies);
         let departed = (copies["departed"].as_str()).map(|it| (it.to_owned(), Word::Departed));
         let copies = list(&copies["copies"]);
         let words = copies.iter().map(|it| (plain(&it["node"]), self.ask(it)));
@@ -205,9 +206,6 @@ impl Rewind {
                 rewind.risks.join(", and ")
             );
         }
-        // A voter that is away has no vote either.
-        let read_copies = copies.iter().filter(|it| it["read_copy"] == true);
-        let read_copies = read_copies.map(|it| plain(&it["node"])).collect();
         Ok(Survey {
             rewind,
             read_copies,
@@ -613,11 +611,7 @@ impl Saved {
     /// Nothing here is refused for want of room.
     fn make(&self, name: &Target, output: Output) -> Result<Json> {
         let new = &directory::create(name, self.source()?, self.bytes(), true)?.0;
-        for node in &self.read_copies {
-            if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
-                eprintln!("note: node {node} gets no read copy: {refusal}");
-            }
-        }
+        settings::add_read_copies(new, &self.read_copies);
         self.fill(new, UNCAPPED_QUOTA_BYTES, output)?;
         self.open(new, output)
     }

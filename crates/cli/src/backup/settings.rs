@@ -7,17 +7,40 @@ use serde_json::Value as Json;
 
 use crate::access::Access;
 use crate::api::{Refusal, Request, Target};
-use crate::output::plain;
+use crate::output::{list, plain};
 
 /// As the directory has them now.
 pub(crate) fn of(world: &Target) -> Result<WorldSettings, Refusal> {
-    let mut answer = world.send(Request::get("copies"))?;
-    Ok(WorldSettings {
+    world.send(Request::get("copies")).map(in_answer)
+}
+
+/// As an answer about a world's copies has them.
+pub(super) fn in_answer(mut answer: Json) -> WorldSettings {
+    WorldSettings {
         testers: Access::in_answer(&answer).testers(),
         quota_bytes: answer["quota_bytes"].as_u64(),
         template: serde_json::from_value(answer["template"].take()).unwrap_or_default(),
         match_of: match_terms(&answer["match"]),
-    })
+    }
+}
+
+/// The nodes that have read copies, by the same answer. A voter that is away has no vote either.
+pub(super) fn read_copies(answer: &Json) -> Vec<String> {
+    let copies = list(&answer["copies"]).iter();
+    Vec::from_iter(
+        copies
+            .filter(|it| it["read_copy"] == true)
+            .map(|it| plain(&it["node"])),
+    )
+}
+
+/// A node that has gone, or is being drained, holds up no restore.
+pub(super) fn add_read_copies(new: &Target, nodes: &[String]) {
+    for node in nodes {
+        if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
+            eprintln!("note: node {node} gets no read copy: {refusal}");
+        }
+    }
 }
 
 /// The quota that a world ran under, unless that was its nodes' default.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use reprise_archive::Archive;
-use reprise_directory::Ledger;
+use reprise_directory::Life;
 use reprise_past::restore::{Facts, LifeId, Plan};
 use reprise_types::settings::WorldSettings;
 
@@ -18,7 +18,16 @@ use super::restore::Restore;
 use super::settings;
 use super::site::Site;
 use super::transfer::is_live;
+use crate::api::Request;
 use crate::past::lives::Lineage;
+
+/// The live or pending world that has a name now.
+pub(super) struct Holder {
+    line: u64,
+    pub settings: WorldSettings,
+    /// The nodes that have them.
+    pub read_copies: Vec<String>,
+}
 
 /// The last world that had a name.
 struct Namesake {
@@ -27,15 +36,15 @@ struct Namesake {
     is_of_the_line: bool,
 }
 
-/// Gives their terms to the worlds of a plan, and to the names that its record leaves pending. Returns what the live or
-/// pending worlds have now whose names it takes.
+/// Gives their terms to the worlds of a plan, and to the names that its record leaves pending. Returns the holders of
+/// the names that it takes.
 pub(super) fn settle(
     flags: &Restore,
     site: &Site,
     facts: &dyn Facts,
     plan: &mut Plan,
-) -> Result<BTreeMap<String, WorldSettings>> {
-    let present = present_namesakes(flags, site, plan)?;
+) -> Result<BTreeMap<String, Holder>> {
+    let holders = holders(flags, site, plan)?;
     let mut worlds = BTreeMap::new();
     if let Some(record) = &plan.record {
         let tips = BTreeMap::from_iter(record.lines.iter().map(|it| (it.line, it.life)));
@@ -52,10 +61,10 @@ pub(super) fn settle(
     let ledger = site.ledger.as_ref();
     let decided = side_by_side(worlds, flags.jobs, |(name, (from, own))| {
         let line = || line_of(ledger, facts, &from);
-        let (own, namesake) = match present.get(&name).cloned() {
-            Some((_, recorded)) if plan.record.is_none() => (recorded, None),
-            Some((its_line, settings)) => {
-                let is_of_the_line = its_line == line()?;
+        let (own, namesake) = match holders.get(&name) {
+            Some(pending) if plan.record.is_none() => (pending.settings.clone(), None),
+            Some(holder) => {
+                let (settings, is_of_the_line) = (holder.settings.clone(), holder.line == line()?);
                 (
                     own,
                     Some(Namesake {
@@ -86,9 +95,7 @@ pub(super) fn settle(
             .unwrap_or(&pending.terms.0)
             .clone();
     }
-    Ok(BTreeMap::from_iter(
-        present.into_iter().map(|(name, it)| (name, it.1)),
-    ))
+    Ok(holders)
 }
 
 /// The terms of a copy. It is closed too if its original is closed now.
@@ -144,34 +151,34 @@ fn decide(flags: &Restore, mut own: WorldSettings, namesake: Option<Namesake>) -
     own
 }
 
-/// The line and the settings of each live or pending world whose name the plan takes.
-fn present_namesakes(
-    flags: &Restore,
-    site: &Site,
-    plan: &Plan,
-) -> Result<BTreeMap<String, (u64, WorldSettings)>> {
-    let pending = plan
-        .record
-        .iter()
-        .flat_map(|it| &it.pending)
-        .map(|it| &it.name);
-    let names = BTreeSet::from_iter(plan.worlds.iter().map(|it| &it.name).chain(pending));
-    let listed = site.replaced.iter().chain(&site.empty);
-    let listed = side_by_side(
-        listed.filter(|it| names.contains(&it.name)),
-        REQUESTS,
-        |life| {
-            let settings = unless_gone(settings::of(&flags.world_of(life)).map_err(Into::into))?;
-            Ok(settings.map(|it| (life.name.clone(), (life.line, it))))
-        },
-    )?;
-    let pending = site
-        .ledger
-        .iter()
-        .flat_map(|it: &Ledger| it.pending.values());
-    let pending = pending.filter(|it| names.contains(&it.name));
-    let pending = pending.map(|it| (it.name.clone(), (it.line, it.terms.0.clone())));
-    Ok(pending.chain(listed.into_iter().flatten()).collect())
+fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String, Holder>> {
+    let reserved = plan.record.iter().flat_map(|it| &it.pending);
+    let planned = plan.worlds.iter().map(|it| &it.name);
+    let names = BTreeSet::from_iter(planned.chain(reserved.map(|it| &it.name)));
+    let ask = |life: &Life| {
+        let answer = flags.world_of(life).send(Request::get("copies"));
+        Ok(unless_gone(answer.map_err(Into::into))?.map(|it| {
+            let holder = Holder {
+                line: life.line,
+                read_copies: settings::read_copies(&it),
+                settings: settings::in_answer(it),
+            };
+            (life.name.clone(), holder)
+        }))
+    };
+    let listed = (site.replaced.iter().chain(&site.empty)).filter(|it| names.contains(&it.name));
+    let listed = side_by_side(listed, REQUESTS, ask)?.into_iter().flatten();
+
+    let pending = site.ledger.iter().flat_map(|it| it.pending.values());
+    let pending = pending.filter(|it| names.contains(&it.name)).map(|it| {
+        let holder = Holder {
+            line: it.line,
+            settings: it.terms.0.clone(),
+            read_copies: Vec::new(),
+        };
+        (it.name.clone(), holder)
+    });
+    Ok(pending.chain(listed).collect())
 }
 
 /// Once a name's last world has been deleted or lost, only the archive knows of it. There is none if it would change

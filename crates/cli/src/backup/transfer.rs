@@ -9,7 +9,7 @@ use reprise_directory::CRAMMED;
 use reprise_past::State;
 use reprise_types::input::{Restoration, Succession};
 use reprise_types::settings::WorldSettings;
-use reprise_types::wire;
+use reprise_types::{Timestamp, wire};
 use reprise_world::limits::NO_ROOM;
 use serde_json::Value as Json;
 
@@ -60,7 +60,7 @@ pub(super) fn copy(
         state.world.disown_messages();
     }
     state.world.bequeath(original, Succession::Copy);
-    let opened_at = send_state(state, &new, Duration::ZERO, output)?;
+    let opened_at = send_state(state, &new, (None, Duration::ZERO), output)?;
     if let Some(terms) = &settings.template {
         settings::make_template(&new, terms)?;
     }
@@ -76,14 +76,22 @@ fn step_count(state: &State) -> u64 {
     state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2
 }
 
-/// Gives a world that has no module the state, and returns the position that it opens at.
+/// Gives a world that has no module the state, and returns the position that it opens at. Its time is no earlier than
+/// `least_time`.
 pub(super) fn send_state(
     state: &State,
     new: &Target,
-    room_timeout: Duration,
+    (least_time, room_timeout): (Option<Timestamp>, Duration),
     output: Output,
 ) -> Result<Json> {
-    let steps = state.world.restoration(STEP_BYTES);
+    let steps = state.world.restoration(STEP_BYTES).map(|steps| {
+        steps.map(move |mut step| {
+            if let (Restoration::Carry { time, .. }, Some(least)) = (&mut step, least_time) {
+                *time = least.max(*time);
+            }
+            step
+        })
+    });
     // A rewind takes a paused world under one of its own names for its own, and deletes it.
     let steps = (steps.context("the world had no module")?).map(|step| match step {
         Restoration::OpenPaused {

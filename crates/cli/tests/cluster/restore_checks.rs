@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use crate::outside::{crates, set_secret, ship};
 use crate::restore_plans::{attempt, flag, now, publish, wait_for_whole_archive};
 use crate::restore_sequels::life_in;
-use crate::rig::{Stage, assert_says, run, wait_until};
+use crate::rig::{Newcomer, Stage, assert_says, interrupted_request, run, wait_until};
 
 const LONG_AGO: &str = "2020-01-01T00:00:00Z";
 
@@ -371,4 +371,67 @@ fn a_world_that_is_over_the_nodes_quota_comes_back_whole_and_under_that_quota() 
 
     assert_eq!(letters(&stage, "full"), 60);
     assert_eq!(stage.copy(0, "full")["quota_bytes"], 2 << 20);
+}
+
+#[test]
+fn a_replacement_that_is_interrupted_lifts_its_fence() {
+    let (stage, _folder, archive) = pair();
+    let (before, mut restore) = (directory(&stage), stage.command());
+    restore.args(["restore", "--world=west", "--replace", &archive]);
+
+    let later = interrupted_request(&mut restore, &stage.urls[0], "?parts=");
+
+    let has_lifted = later
+        .iter()
+        .any(|it| it.starts_with("DELETE /v1/restores/"));
+    assert!(has_lifted, "{later:?}");
+    ship(&stage, "east");
+    assert_eq!(directory(&stage), before);
+}
+
+#[test]
+fn a_world_that_is_replaced_keeps_its_read_copies() {
+    let (stage, _folder, archive) = pair();
+    let reader = Newcomer::join(&stage, "reader", &["--reader"]);
+    reader.wait_for_health();
+    stage.order("copy add reader --world west");
+
+    stage.order(&format!("restore --world west --replace {archive}"));
+
+    assert_eq!(stage.listed("west")["read_copies"], json!(["reader"]));
+}
+
+#[test]
+fn the_directorys_own_life_can_be_chosen() {
+    let (old, folder, archive) = pair();
+    let life = life_in(&folder, &old, "west");
+    wait_until("a birth", || life.birth().unwrap().is_some());
+    let cluster = life.birth().unwrap().unwrap().cluster;
+    let new = replace_cluster(old, &folder);
+
+    new.order(&format!("restore --all --life {cluster} {archive}"));
+
+    assert_eq!(crates(&new, "west"), [1, 2]);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_restore_to_before_a_step_of_the_clocks_does_not_take_the_worlds_time_back() {
+    use crate::clocks::{allow_skew, skew_in_an_outage};
+
+    let (folder, _operator, mut stage) = crate::backups::with_folder("mischief");
+    allow_skew(&mut stage);
+    let context = |stage: &Stage| stage.run("context", json!({}));
+    let position = context(&stage)["2"].take();
+    skew_in_an_outage(&mut stage, 3600);
+    context(&stage);
+    skew_in_an_outage(&mut stage, 0);
+    let before = context(&stage)["1"].as_i64().unwrap();
+
+    stage.order(&format!(
+        "restore --world mischief --replace --at {position} {}",
+        flag(&folder)
+    ));
+
+    assert!(context(&stage)["1"].as_i64().unwrap() >= before);
 }

@@ -11,8 +11,9 @@ use reprise_directory::{Ledger, ReplacedCluster};
 use reprise_types::{FoundingId, Timestamp, WorldId};
 
 use super::session::Session;
-use super::{ClusterFacts, Directory, DirectoryAt, Refusal};
+use super::{ClusterFacts, Directory, DirectoryAt, Refusal, Work};
 use crate::Point;
+use crate::limits::MAX_CLOCK_SKEW;
 
 /// A cluster, and its directory at some point.
 #[derive(Clone)]
@@ -63,6 +64,29 @@ impl Source {
             Ok(DirectoryAt::BeforeRevision8) => Err(Refusal::NoDirectory),
             Ok(DirectoryAt::Pruned(_)) => Err(Refusal::PrunedDirectory(cluster.id)),
             Err(error) => Err(Refusal::DamagedDirectory(cluster.id, format!("{error:#}"))),
+        }
+    }
+
+    /// Fails if the directory's time was so far ahead that it lacks worlds which had been made by the time.
+    pub(super) fn check_clock(&self, session: &Session, time: Timestamp) -> Result<(), Refusal> {
+        // Damage after the point stops no restore.
+        let last = Self::read(session, self.cluster, Point::End).ok().flatten();
+        let worlds = last.iter().flat_map(|it| it.ledger.worlds.values());
+        let later = Vec::from_iter(worlds.filter(|it| it.id > self.ledger.newest));
+        let early = session.map(Work::Fetch, &later, |&life| {
+            let born = session.facts.birth(&life.into()).ok()??.time?;
+            (born <= time).then_some(life)
+        });
+        let mut early = Vec::from_iter(early.into_iter().flatten());
+        if !early.is_empty() {
+            let newest = (session.facts).newest_world_by(self.cluster.id, time + MAX_CLOCK_SKEW)?;
+            early.retain(|it| it.id > newest);
+        }
+        match early.is_empty() || session.request.accepts_loss {
+            true => Ok(()),
+            false => Err(Refusal::DirectoryAhead(
+                early.iter().map(|it| it.name.clone()).collect(),
+            )),
         }
     }
 

@@ -118,6 +118,8 @@ pub struct Listing {
     pub worlds: Vec<Wanted>,
     /// Those that were deleted shortly before. One comes back if it has heard from another beyond where that stands.
     pub deleted: Vec<Wanted>,
+    /// Every name that the archive has.
+    pub names: Vec<String>,
 }
 
 /// What a restore is to do.

@@ -16,7 +16,9 @@ pub enum Refusal {
     PrunedDirectory(FoundingId),
     /// This cluster's directory cannot be replayed to the point, for this reason.
     DamagedDirectory(FoundingId, String),
-    /// Several do, and none has taken the place of the others.
+    /// These worlds had been made by the time, but the directory's clock was ahead, and it lists them only later.
+    DirectoryAhead(Vec<String>),
+    /// Several clusters had worlds, and none has taken the place of the others.
     AmbiguousCluster(Vec<FoundingId>),
     /// These worlds cannot be brought to the point.
     Failed(BTreeMap<String, Failure>),
@@ -157,6 +159,12 @@ impl fmt::Display for Refusal {
                 out,
                 "cannot read the directory of cluster {cluster}: {problem}. Give an --at before the damage, or name the \
                  worlds with --world and --with, or choose another --cluster"
+            ),
+            Self::DirectoryAhead(names) => write!(
+                out,
+                "the directory's time was ahead of the clocks then, so it does not yet list these worlds, which had been \
+                 made: {}. Name the worlds to restore with --world and --with, or add --accept-loss to do without them",
+                names.join(", ")
             ),
             Self::AmbiguousCluster(all) => write!(
                 out,

@@ -45,6 +45,9 @@ impl<'a> Selection<'a> {
         at: Point,
         is_optional: &dyn Fn(&str) -> bool,
     ) -> Result<Self, Refusal> {
+        if let Some((source, time)) = source.as_ref().zip(at.time()) {
+            source.check_clock(session, time)?;
+        }
         let listing = session.request.listing.as_ref();
         let register =
             (source.as_ref().map(Register::Directory)).or(listing.map(Register::Listing));
@@ -296,12 +299,13 @@ impl<'a> Selection<'a> {
             });
             record.named_floors.extend(floors);
         }
-        if session.request.listing.is_none() {
+        let Some(listing) = &session.request.listing else {
             return Ok(());
-        }
+        };
 
-        // No directory knows of the last cluster's worlds, so every life that has had one of these names counts.
-        let names = Vec::from_iter(self.targets.values().map(|it| &it.wanted.name));
+        // No directory knows of the last cluster's worlds, so every archived life counts.
+        let names = self.targets.values().map(|it| &it.wanted.name);
+        let names = Vec::from_iter(BTreeSet::from_iter(names.chain(&listing.names)));
         let floors = session.map(Work::Replay, &names, |&name| {
             let lives = session.facts.lives(name)?;
             let others = (lives.iter()).filter(|it| !restored.contains(&(name, it.nonce)));

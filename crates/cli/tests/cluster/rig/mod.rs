@@ -30,7 +30,9 @@ pub(crate) use s3::S3;
 pub(crate) use scene::{PATIENCE, final_answer, find, json_lines, wait_until};
 pub(crate) use seaweed::Seaweed;
 pub(crate) use shared_builds::built_once;
-pub(crate) use slow_road::{delayed_request, held_request, read_status, send_raw};
+pub(crate) use slow_road::{
+    delayed_request, held_request, interrupted_request, read_status, send_raw,
+};
 pub(crate) use socket::{Socket, connect_from};
 pub(crate) use stage::{NODES, Stage, others};
 

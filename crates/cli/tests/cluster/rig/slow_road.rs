@@ -5,6 +5,8 @@ use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::find;
 
 /// Runs a command against the node at `url`, until it sends a request whose first line has `words`.
@@ -25,6 +27,34 @@ pub(crate) fn held_request(command: &mut Command, url: &str, words: &str) -> Vec
     child.kill().unwrap();
     child.wait().unwrap();
     held.0
+}
+
+/// As [`held_request`], but the command gets Ctrl-C there. Returns the first lines of what it sends before it ends.
+pub(crate) fn interrupted_request(command: &mut Command, url: &str, words: &str) -> Vec<String> {
+    let listener = divert(command);
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    let (pid, mut held, mut later) = (Pid::from_child(&child), Vec::new(), Vec::new());
+    let mut next = || {
+        let has_ended = child.try_wait().unwrap().is_some();
+        accept(&listener).map(Some).or(has_ended.then_some(None))
+    };
+    while let Some(near) = find("the command's next request", &mut next) {
+        match read_request(&near) {
+            Some((first_line, _)) if first_line.contains(words) => {
+                if held.is_empty() {
+                    kill_process(pid, Signal::INT).unwrap();
+                }
+                held.push(near);
+            }
+            Some((first_line, request)) => {
+                later.extend((!held.is_empty()).then_some(first_line));
+                pass_on(url, &request, near);
+            }
+            None => {}
+        }
+    }
+    assert!(!child.wait().unwrap().success() && !held.is_empty());
+    later
 }
 
 pub(crate) fn send_raw(url: &str, request: &[u8]) -> TcpStream {

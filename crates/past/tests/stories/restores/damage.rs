@@ -223,3 +223,27 @@ fn a_trial_meets_the_quota_that_the_real_filling_would() {
         assert!(refusal.to_string().contains("pass its quota"), "{refusal}");
     });
 }
+
+#[test]
+fn a_directory_whose_time_is_ahead_does_not_drop_the_worlds_that_it_lists_too_late() {
+    passes(|fleet| {
+        let now = fleet.now;
+        fleet.wait(3600);
+        fleet.create("step");
+        fleet.now = now;
+        fleet.wait(1);
+        fleet.publish("young");
+        let then = fleet.point();
+        fleet.wait(7200);
+        fleet.lose();
+
+        assert_eq!(
+            fleet.plan(all(then)).unwrap_err(),
+            Refusal::DirectoryAhead(vec!["young".into()])
+        );
+        assert_eq!(
+            names(&fleet.restore(accepting_loss(all(then)))),
+            ["east", "west"]
+        );
+    });
+}

@@ -79,6 +79,7 @@ fn lose_and_list(fleet: &mut Fleet, live: &[&str], deleted: &[&str]) -> Request 
         cluster: Some(fleet.cluster),
         worlds: listed(live),
         deleted: listed(deleted),
+        names: Archive::worlds(&*fleet.bucket).unwrap(),
     };
     fleet.heartbeat();
     fleet
@@ -129,6 +130,22 @@ fn there_no_position_goes_down_after_restores_in_quick_succession() {
         request.listing.as_mut().unwrap().worlds = vec![wanted("west", &first)];
 
         fleet.restore(request);
+
+        assert!(fleet.game("west").world.position() > seen);
+    });
+}
+
+#[test]
+fn nor_that_of_a_name_which_is_not_brought_back() {
+    needs(&[Rule::Floors], |fleet| {
+        for _ in 0..4 {
+            fleet.restore(fleet.replacing(&["west"], End));
+        }
+        let seen = fleet.play("west");
+        let request = lose_and_list(fleet, &["east"], &[]);
+
+        fleet.restore(request);
+        fleet.publish("west");
 
         assert!(fleet.game("west").world.position() > seen);
     });
