@@ -7,9 +7,9 @@ That opened 50 million below a position that a client had seen, against BAK-8. N
 
 **Cause.** This is the half of [B4907](B4907-position-after-two-restores.md) that its fix missed. That takes its floors from archived directories, and f116f0ee archives none.
 
-**Fix.** When a cut goes by a listing, every archived life of each name that it restores gives a floor.
+**Fix.** When a cut goes by a listing, every archived life of every name gives a floor. At first only the names that it restored did, so a world that was published under another within that minute could begin lower.
 
-**Test.** `unrecorded::there_no_position_goes_down_after_restores_in_quick_succession`, which fails without the rule `Floors`.
+**Test.** `unrecorded::there_no_position_goes_down_after_restores_in_quick_succession`, and `nor_that_of_a_name_which_is_not_brought_back`, which both fail without the rule `Floors`.
 On real nodes, three restores by f116f0ee and one by the new command went down by 126 million before the fix, and rose after it.
 
-**Left.** A name that such a restore does not bring back gets no floor, so a world that is published under it within that minute may begin lower. That was read, and not tried.
+**Cost.** Such a restore reads the opening of every life in the archive, whose folders it lists already.
