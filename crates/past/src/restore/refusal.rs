@@ -172,21 +172,18 @@ impl fmt::Display for Refusal {
                  {} with --cluster",
                 Vec::from_iter(all.iter().map(FoundingId::to_string)).join(", ")
             ),
-            Self::Failed(all) => {
-                let lines = all.iter().map(|(name, it)| format!("`{name}`: {it}"));
-                out.write_str(&Vec::from_iter(lines).join("\n"))
-            }
+            Self::Failed(all) => out.write_str(&lines_of(all)),
             Self::OthersFailed(all) => write!(
                 out,
                 "the first restore of a lost cluster fixes where each of its worlds stands, and some cannot be \
                  restored. To do without them, add --accept-loss:\n{}",
-                Self::Failed(all.clone())
+                lines_of(all)
             ),
             Self::ExceptedFailed(all) => write!(
                 out,
                 "an excepted world waits to be restored later, and these could not be. Mend them and run this again. \
                  To give them up, with their side of any message, add --accept-loss:\n{}",
-                Self::Failed(all.clone())
+                lines_of(all)
             ),
             Self::NamesTaken(names) => write!(
                 out,
@@ -200,14 +197,9 @@ impl fmt::Display for Refusal {
                 }
                 out.write_str("delete that first, or make a copy with --closed")
             }
-            Self::Disagreement {
-                needed, to_delete, is_enough, objections, } => {
-write_objections(out, objections)?;
-match (objections.iter()).any(|it| matches!(it.reason, Reason::NotCovered(_))) {
-true => out.write_str("Use a token that covers those worlds too, or add --accept-loss"),
-false => write_advice(out, needed, to_delete, *is_enough),
-}
-}
+            Self::Disagreement { needed, to_delete, is_enough, objections } => {
+                write_disagreement(out, objections, (needed, to_delete), *is_enough)
+            }
             Self::RecentForcedDeletion(_) => out.write_str(
                 "a world was deleted without its state shortly before the point, and may have passed on a message that the others' \
                  archives lack; give an earlier --at, or add --accept-loss"
@@ -222,6 +214,24 @@ false => write_advice(out, needed, to_delete, *is_enough),
             ),
             Self::Archive(problem) => out.write_str(problem),
         }
+    }
+}
+
+fn lines_of(failures: &BTreeMap<String, Failure>) -> String {
+    let lines = failures.iter().map(|(name, it)| format!("`{name}`: {it}"));
+    Vec::from_iter(lines).join("\n")
+}
+
+fn write_disagreement(
+    out: &mut fmt::Formatter<'_>,
+    objections: &[Objection],
+    (needed, to_delete): (&[String], &[String]),
+    is_enough: bool,
+) -> fmt::Result {
+    write_objections(out, objections)?;
+    match (objections.iter()).any(|it| matches!(it.reason, Reason::NotCovered(_))) {
+        true => out.write_str("Use a token that covers those worlds too, or add --accept-loss"),
+        false => write_advice(out, needed, to_delete, is_enough),
     }
 }
 
@@ -275,7 +285,7 @@ impl fmt::Display for Failure {
                  idle. Allow for that with --max-rollback, or add --assume-idle",
             ),
             Self::NameTaken => out.write_str("another world has its name; restore it later with --as"),
-Self::Unopened => out.write_str("it had no module by then"),
+            Self::Unopened => out.write_str("it had no module by then"),
             Self::TooFarBack {
                 peer,
                 seconds,
