@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use reprise_types::{FoundingId, LogIndex, NodeId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ const FIRST: &str = "_first";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// How often the node archives a log.
-    pub interval: std::time::Duration,
+    pub interval: Duration,
     /// A few for each world that it votes in.
     pub lulls: Vec<Lull>,
 }
@@ -49,7 +50,9 @@ pub struct Lull {
 #[derive(Debug, Default)]
 pub struct Heartbeats {
     /// The longest of their intervals.
-    pub interval: std::time::Duration,
+    pub interval: Duration,
+    /// The file of each node, by its number.
+    paths: Vec<String>,
     /// Each with a number for its node.
     lulls: BTreeMap<Timeline, Vec<(usize, Lull)>>,
     /// For each node of each cluster, the latest time that it has spoken of.
@@ -93,6 +96,24 @@ impl Archive {
             .clusters()
             .filter_map(|it| heartbeats.latest_of(it)))
         .max())
+    }
+
+    /// How often its nodes archive a log, and how long after its own time the store dates each voter's heartbeat.
+    pub fn heartbeat_delays(&self) -> Result<(Duration, Vec<Duration>)> {
+        let heartbeats = self.heartbeats.get(&*self.bucket)?;
+        let mut delays = Vec::new();
+        for node in BTreeSet::from_iter(heartbeats.of(self.life()).map(|it| it.0)) {
+            // The date comes first, so a file that is replaced meanwhile only seems prompter.
+            let path = &heartbeats.paths[node];
+            let date = self.bucket.date(path).map_err(at(path))?;
+            let time = Heartbeat::read(&*self.bucket, path)?
+                .lulls
+                .iter()
+                .map(|it| it.until)
+                .max();
+            delays.extend(date.zip(time).map(|(date, time)| date.since(time)));
+        }
+        Ok((heartbeats.interval, delays))
     }
 
     /// When a voter last spoke of it, by that voter's clock.
@@ -225,7 +246,8 @@ impl Heartbeats {
         let files = files.into_iter().filter(|it| !it.ends_with(FIRST));
         let mut all = Self::default();
         for (node, file) in BTreeSet::from_iter(files).iter().enumerate() {
-            let heartbeat = Heartbeat::read(bucket, &format!("{HEARTBEATS}/{file}"))
+            all.paths.push(format!("{HEARTBEATS}/{file}"));
+            let heartbeat = Heartbeat::read(bucket, &all.paths[node])
                 .or_else(ArchiveError::or_default_if_damaged)?;
             all.interval = all.interval.max(heartbeat.interval);
             let latest = heartbeat.lulls.iter().map(|it| it.until).max();

@@ -85,6 +85,12 @@ impl Archive {
         Ok(segments)
     }
 
+    /// When the store got a segment, on its own calendar, if it has one.
+    pub fn date_of(&self, name: SegmentName) -> Result<Option<Timestamp>> {
+        let path = self.path(name);
+        self.bucket.date(&path).map_err(at(&path))
+    }
+
     /// How far the log leads from the entry after `after`.
     pub fn coverage(&self, after: LogIndex) -> Result<Coverage> {
         Ok(Coverage::of(&self.segments(after)?, after))

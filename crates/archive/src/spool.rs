@@ -4,6 +4,7 @@
 //! another. Its name says where it goes. One that is damaged is dropped, and the next survey finds the gap.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::dispatch::{Content, Destination, Dispatch};
 use crate::error::at;
 use crate::log::{pack, unpack};
 use crate::names::{Name, PieceName, SnapshotName};
-use crate::{Policy, Result, Stretch, Timeline, envelope};
+use crate::{ArchiveError, Policy, Result, Stretch, Timeline, envelope};
 
 /// Follows the world's id in the name of a file that is still being written.
 const DRAFT: &str = "draft";
@@ -87,8 +88,10 @@ impl Item {
         let kind = fields.next().map_or(Some(Spooled::Overflow), |word| {
             Spooled::ALL.into_iter().find(|it| it.word() == word)
         })?;
+        let span = fields.next().and_then(|it| it.split_once('-'));
+        let last = span.map_or(Some(last), |it| it.1.parse().ok())?;
         let item = Self {
-            life: fields.nth(1).and_then(|it| it.parse().ok()),
+            life: fields.next().and_then(|it| it.parse().ok()),
             world: fields.next().filter(|it| !it.is_empty()).map(str::to_owned),
             is_snapshot: kind >= Spooled::Piece,
             last: LogIndex(last),
@@ -112,6 +115,19 @@ impl Spool {
     /// The world of each file in the folder.
     pub fn worlds(folder: &dyn Folder) -> Result<Vec<WorldId>> {
         Ok(items(folder, Self::PREFIX)?.iter().map(|it| it.0).collect())
+    }
+
+    /// Reads every file in the folder, and gives the world and the fault of each that could not be sent.
+    pub fn verify(folder: &Arc<dyn Folder>) -> Result<Vec<(WorldId, ArchiveError)>> {
+        let fault = |(world, item): (WorldId, Item)| {
+            let damaged = ArchiveError::damaged(&item.file, "the archive will lack what it had");
+            let read = Self::new(folder.clone(), world).read(&item);
+            Some((world, read.and_then(|it| it.ok_or(damaged)).err()?))
+        };
+        Ok(items(&**folder, Self::PREFIX)?
+            .into_iter()
+            .filter_map(fault)
+            .collect())
     }
 
     /// Removes what an earlier process left half written.
@@ -147,7 +163,10 @@ impl Spool {
     pub fn keep(&self, to: &Destination, kind: Spooled, stretch: &Stretch) -> Result<()> {
         debug_assert!(kind < Spooled::Piece, "a segment is no part of a snapshot");
         let body = pack(stretch, &self.prefix)?;
-        self.write(to, kind, (stretch.last(), stretch.after.0), &body)?;
+        // A release before revision 8 sends the names that sort no later than that of its log's start, which has no suffix.
+        let (after, last) = (stretch.after, stretch.last());
+        let before_last = LogIndex(last.0.saturating_sub(1));
+        self.write(to, kind, (before_last, format!("{after}-{last}")), &body)?;
         self.folder.sync().map_err(at(&self.prefix))
     }
 
@@ -173,12 +192,7 @@ impl Spool {
                 wire::encode(&piece),
                 snapshot.read_piece(&*self.folder, number)?,
             ];
-            self.write(
-                to,
-                Spooled::Piece,
-                (name.index, number.into()),
-                &body.concat(),
-            )?;
+            self.write(to, Spooled::Piece, (name.index, number), &body.concat())?;
         }
         if let Some(next) = numbers.next() {
             return Ok(Some(next));
@@ -227,17 +241,17 @@ impl Spool {
         Ok(items.into_iter().map(|it| it.1).collect())
     }
 
-    /// The last entry leads the name, and the life the body, so that an earlier release can send a segment too.
+    /// An entry leads the name, and the life the body, so that an earlier release can send a segment too.
     fn write(
         &self,
         to: &Destination,
         kind: Spooled,
-        (last, number): (LogIndex, u64),
+        (entry, detail): (LogIndex, impl Display),
         body: &[u8],
     ) -> Result<()> {
         let (prefix, kind, life) = (&self.prefix, kind.word(), to.life);
         let world = to.world.as_deref().unwrap_or_default();
-        let name = format!("{prefix}{:020}_{kind}_{number}_{life}_{world}", last.0);
+        let name = format!("{prefix}{:020}_{kind}_{detail}_{life}_{world}", entry.0);
         let draft = format!("{prefix}{DRAFT}_{kind}");
         let written = self.folder.create(&draft).and_then(|file| {
             file.write_at(

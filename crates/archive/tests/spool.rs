@@ -188,6 +188,34 @@ fn a_read_that_fails_drops_nothing_unless_the_sector_is_bad() {
 }
 
 #[test]
+fn verifying_names_a_damaged_file_and_changes_nothing() {
+    let scene = Scene::new();
+    let folder: Arc<dyn Folder> = scene.folder.clone();
+    assert!(Spool::verify(&folder).unwrap().is_empty());
+    let names = folder.list().unwrap();
+    scene.folder.flip(&names[1], 800);
+
+    let faults = Spool::verify(&folder).unwrap();
+
+    assert!(matches!(&faults[..], [(WORLD, it)] if it.to_string().contains(&names[1])));
+    assert_eq!(folder.list().unwrap(), names);
+}
+
+/// It sends a file if the name sorts no later than this, for the entry that its log begins after.
+#[test]
+fn a_release_before_revision_8_sends_just_the_segments_that_its_log_has_left_behind() {
+    let names = Scene::new().folder.list().unwrap();
+    let sent = |base: u64| {
+        names
+            .iter()
+            .filter(|it| **it <= format!("unsent-1-{base:020}"))
+            .count()
+    };
+
+    assert_eq!([1, 2, 3, 4, 5, 6].map(sent), [0, 1, 1, 2, 2, 3]);
+}
+
+#[test]
 fn an_archive_with_another_history_is_sent_nothing() {
     let after = |data| {
         let scene = Scene::new();

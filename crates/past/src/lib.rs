@@ -12,6 +12,7 @@ mod feed;
 mod given_up;
 mod history;
 mod history_event;
+mod lag;
 mod limits;
 mod moment;
 mod poison;
@@ -104,6 +105,8 @@ impl Past {
                     lead <= limits::MAX_CLOCK_LEAD,
                     Unrecorded::Ahead(lead.as_secs())
                 );
+                let lag = self.recording.lag(time)?;
+                ensure!(lag.is_zero(), Unrecorded::Behind(lag.as_secs()));
             }
             ensure!(
                 is_before(&earliest, point),

@@ -51,6 +51,11 @@ pub enum Unrecorded {
     )]
     Ahead(u64),
     #[error(
+        "the nodes' clocks were about {0} s slow, so an age would keep writes that came after it; give a position, or a \
+         time as `reprise history` prints it"
+    )]
+    Behind(u64),
+    #[error(
         "that time has yet to come. A time is in UTC unless it has an offset, as in 2027-01-04T22:00:00+09:00"
     )]
     Future,

@@ -68,6 +68,10 @@ pub trait Recording: Send + Sync {
     fn lead(&self, _time: Timestamp, _now: Timestamp) -> Result<Duration> {
         Ok(Duration::ZERO)
     }
+    /// How far it is known to have been behind, if that gives later inputs no later a `time`.
+    fn lag(&self, _time: Timestamp) -> Result<Duration> {
+        Ok(Duration::ZERO)
+    }
 }
 
 /// `None` for the empty entry that a primary begins with.
@@ -134,6 +138,10 @@ impl Recording for Archive {
 
     fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {
         Ok(Archive::was_idle(self, last, time)?)
+    }
+
+    fn lag(&self, time: Timestamp) -> Result<Duration> {
+        crate::lag::lag_at(self, time)
     }
 
     fn lead(&self, time: Timestamp, _: Timestamp) -> Result<Duration> {

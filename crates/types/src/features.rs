@@ -315,6 +315,10 @@ features! {
     guards_unfinished_restores: 7,
     /// A world that is half restored takes no order about its outbox, settings, secrets, senders or webhooks.
     unopened_worlds_take_no_orders: 9,
+    /// A restore opens a world only if no other has begun there since it did.
+    openings_follow_their_beginning: 9,
+    /// A restore takes an outbox in which every request has failed with the longest error.
+    restores_failed_outboxes: 9,
     // Nodes and seats.
 
     /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.

@@ -498,7 +498,7 @@ pub enum Restoration {
     },
     /// Opens the world, if it has come out right.
     Open {
-        /// Each table's auto-increment counter.
+        /// Each table's auto-increment counter, and then perhaps [where the restore began](Restoration::name_beginning).
         counters: Vec<u64>,
         /// The sessions that the game had seen arrive and not leave. It is told that they have left.
         present: Vec<(Identity, SessionId)>,
@@ -550,6 +550,19 @@ pub enum Restoration {
     RetiredNames(crate::upgrade::RetiredNames),
     /// Says which of the sessions that the opening will name have yet to be seen by `connect`. From revision 8.
     Unannounced(Vec<SessionId>),
+}
+
+impl Restoration {
+    /// Has a step that completes the restore say at which position its `Begin` ran. It is then refused if a later one has
+    /// erased what came between. The position follows the last table's counter, where earlier revisions ignore it.
+    pub fn name_beginning(&mut self, position: Position) {
+        if let Self::Carry { counters, .. }
+        | Self::Open { counters, .. }
+        | Self::OpenPaused { counters, .. } = self
+        {
+            counters.push(position.0);
+        }
+    }
 }
 
 /// A world from which another was made, by a restore or a rewind.

@@ -198,6 +198,10 @@ pub const MAX_WRITTEN_BYTES: usize = 64 << 20;
 
 /// What a world's outbox may weigh.
 pub const MAX_OUTBOX_BYTES: u64 = 16 << 20;
+/// What it can come to if the outcome of every request fails, since each then gains an error and an outcome that is at
+/// most twice as long. A longer outcome is kept only while the outbox is not full.
+pub(crate) const MAX_FAILED_OUTBOX_BYTES: u64 =
+    2 * MAX_OUTBOX_BYTES + MAX_OUTBOX_BYTES / OUTGOING_OVERHEAD_BYTES * 3 * MAX_REASON_BYTES as u64;
 /// What the requests for one world or host may weigh.
 pub const MAX_QUEUE_BYTES: u64 = 4 << 20;
 /// An outbox may take one part in this many of its world's quota.

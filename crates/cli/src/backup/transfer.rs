@@ -112,8 +112,12 @@ pub(super) fn send(
 
     thread::scope(|scope| {
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
-        for step in steps {
+        let mut beginning = None;
+        for mut step in steps {
             bar.inc(1);
+            if let Some(position) = beginning {
+                step.name_beginning(position);
+            }
             // Rows may overtake each other, but no other step.
             if matches!(step, Restoration::Rows { .. }) {
                 let excess = in_flight.len().saturating_sub(STEPS_IN_FLIGHT - 1);
@@ -123,7 +127,11 @@ pub(super) fn send(
                 in_flight.push_back(scope.spawn(move || take(step)));
             } else {
                 in_flight.drain(..).try_for_each(|it| wait(it).map(drop))?;
+                let begins = matches!(step, Restoration::Begin { .. });
                 answer = take(step)?;
+                if begins {
+                    beginning = answer["position"].as_u64().map(reprise_types::Position);
+                }
             }
         }
         in_flight.drain(..).try_for_each(|it| wait(it).map(drop))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Bucket};
-use reprise_node::survey::{Extent, Forecast, Survey};
+use reprise_node::survey::{DIRECTORY_NAME, Extent, Forecast, Survey};
 use reprise_past::{Point, Reach, Recording};
 use reprise_types::{Position, Timestamp};
 use serde_json::{Value as Json, json};
@@ -104,6 +104,21 @@ fn end_of(kept: Extent) -> Point {
     }
 }
 
+/// The name and the nonce by which the archive knows a world of a survey.
+pub(super) fn archived_as<'a>(
+    name: &'a str,
+    nonce: Option<u64>,
+    survey: &Survey,
+) -> Option<(&'a str, u64)> {
+    match name {
+        DIRECTORY_NAME => Some((
+            Archive::DIRECTORY,
+            survey.0.iter().find_map(|it| it.founding)?.0,
+        )),
+        _ => Some((name, nonce?)),
+    }
+}
+
 /// One world's loss.
 pub(super) struct Account {
     node: String,
@@ -114,8 +129,14 @@ pub(super) struct Account {
 }
 
 impl Account {
-    pub(super) fn new(name: &str, forecast: Forecast, backups: &mut Backups) -> Self {
-        let backup = forecast.nonce.and_then(|it| backups.look_up(name, it));
+    pub(super) fn new(
+        name: &str,
+        forecast: Forecast,
+        survey: &Survey,
+        backups: &mut Backups,
+    ) -> Self {
+        let life = archived_as(name, forecast.nonce, survey);
+        let backup = life.and_then(|(name, nonce)| backups.look_up(name, nonce));
         Self {
             node: String::new(),
             forecast,
@@ -231,6 +252,10 @@ impl Account {
         let end = position.unwrap_or_default() + &show::time(backup.time);
         let life = backup.archive.life();
         Some(match self.has_more(backup) {
+            true if name == DIRECTORY_NAME => format!(
+                "has more, through {end}; until this loss is accepted, `reprise restore --all` in a new cluster brings \
+                 that back"
+            ),
             true => format!(
                 "has more, through {end}; `reprise restore --world {name} --life {life} --as NAME` brings \
                  that back"
@@ -242,7 +267,46 @@ impl Account {
 
 #[cfg(test)]
 mod tests {
+    use reprise_archive::{MemoryBucket, Stretch};
+    use reprise_node::survey::{Condition, Holding, Inventory};
+    use reprise_types::membership::EntryId;
+    use reprise_types::{Epoch, FoundingId, LogIndex, WorldId};
+
     use super::*;
+
+    #[test]
+    fn the_directory_is_looked_up_under_its_name_in_the_archive() {
+        let (bucket, cluster) = (Arc::new(MemoryBucket::default()), FoundingId(7));
+        let (epoch, index) = (Epoch(1), LogIndex(1));
+        let (after, entries) = (LogIndex(0), vec![reprise_wal::Entry::sealed(epoch, b"")]);
+        let archive = Archive::directory(bucket.clone(), cluster);
+        archive.append(&Stretch { after, entries }).unwrap();
+        let copy = Holding {
+            world: WorldId::DIRECTORY,
+            last: EntryId { epoch, index },
+            voters: Vec::new(),
+            extent: Extent::default(),
+            nonce: Some(0),
+            condition: Condition::Led,
+            gap: None,
+            refusal: None,
+        };
+        let survey = Survey(vec![Inventory {
+            founding: Some(cluster),
+            copies: vec![copy],
+            ..Inventory::default()
+        }]);
+        let forecast = survey.forecast(WorldId::DIRECTORY).unwrap();
+
+        let account = Account::new(
+            DIRECTORY_NAME,
+            forecast,
+            &survey,
+            &mut Backups(Some(Ok(bucket))),
+        );
+
+        assert!(account.text(DIRECTORY_NAME).contains("restore --all"));
+    }
 
     #[test]
     fn a_log_that_has_yet_to_be_run_ends_at_its_time_and_not_where_its_copy_stands() {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use reprise_archive::{Archive, Bucket, Timeline};
 use reprise_node::survey::Survey;
 use reprise_types::settings::WorldSettings;
-use reprise_types::{FoundingId, WorldId};
+use reprise_types::{FoundingId, Position, WorldId};
 use serde_json::{Value as Json, json};
 
 use crate::access::Access;
@@ -50,12 +50,9 @@ impl DirectoryLoss {
         };
         let stamp = survey.0.iter().map(|it| it.stamp).max();
         let changed = side_by_side(&loss.kept, JOBS, |(name, id)| {
-            Ok(match loss.undeleted(name)?.filter(|it| it.0 == *id) {
-                Some((_, life)) if life.settings_stamp()? > stamp => {
-                    Some((name.clone(), life.settings()?))
-                }
-                _ => None,
-            })
+            Ok(loss
+                .lost_settings(name, *id, stamp)?
+                .map(|it| (name.clone(), it)))
         })?;
         loss.changed = changed.into_iter().flatten().collect();
         let closed = loss.changed.iter().filter(|it| it.1.testers.is_some());
@@ -63,15 +60,40 @@ impl DirectoryLoss {
         Ok(loss)
     }
 
-    /// The last life that this cluster has archived under a name, unless that was deleted.
-    fn undeleted(&self, name: &str) -> Result<Option<(WorldId, Archive)>> {
+    /// The settings that a kept world had beyond the directory's `stamp`. It may have been deleted there, and another have
+    /// taken its name. If any of those was closed, so is this one.
+    fn lost_settings(
+        &self,
+        name: &str,
+        id: WorldId,
+        stamp: Option<(u64, Position)>,
+    ) -> Result<Option<WorldSettings>> {
+        let mut lost = None;
+        for (its_id, life) in self.lives(name)?.split_off(&id) {
+            if life.settings_stamp()? > stamp {
+                let settings = life.settings()?;
+                if its_id == id || settings.testers.is_some() {
+                    lost = Some(settings);
+                }
+            }
+        }
+        Ok(lost)
+    }
+
+    /// The last era of each life that this cluster has archived under a name.
+    fn lives(&self, name: &str) -> Result<BTreeMap<WorldId, Archive>> {
         let mut own = BTreeMap::new();
         for life in Archive::lives(&self.bucket, name)? {
             if let Some(birth) = life.birth()?.filter(|it| it.cluster == self.cluster) {
                 own.insert(birth.world, life);
             }
         }
-        Ok(match own.pop_last() {
+        Ok(own)
+    }
+
+    /// The last of those, unless it was deleted.
+    fn undeleted(&self, name: &str) -> Result<Option<(WorldId, Archive)>> {
+        Ok(match self.lives(name)?.pop_last() {
             Some((_, life)) if life.deletion()?.is_some() => None,
             last => last,
         })
@@ -139,9 +161,10 @@ impl DirectoryLoss {
 
     fn text(&self) -> String {
         let unlisted = self.unlisted.iter().map(|(name, life)| {
+            let replace = if self.kept.contains_key(name) { " --replace" } else { "" };
             format!(
                 "\nthe directory gives up the world {name}, unless that was deleted by force; \
-                 `reprise restore --world {name} --life {life}` brings it back, with --accept-loss if it can \
+                 `reprise restore --world {name} --life {life}{replace}` brings it back, with --accept-loss if it can \
                  exchange messages"
             )
         });
@@ -152,5 +175,49 @@ impl DirectoryLoss {
         let closed = (self.closed.iter())
             .map(|name| format!("\n{name} has been closed again, as the archive has it"));
         unlisted.chain(changed).chain(closed).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_archive::{Deletion, Facts, MemoryBucket};
+    use reprise_types::Timestamp;
+
+    use super::*;
+
+    /// The kept world has been deleted and replaced. Each life has settings that close it or not, at some position.
+    fn is_closed_again(lives: [(bool, u64); 2]) -> bool {
+        let loss = DirectoryLoss {
+            bucket: Arc::new(MemoryBucket::default()),
+            cluster: FoundingId(1),
+            kept: BTreeMap::new(),
+            changed: BTreeMap::new(),
+            to_close: Vec::new(),
+            closed: Vec::new(),
+            unlisted: BTreeMap::new(),
+        };
+        for (id, (is_closed, position)) in (1..).zip(lives) {
+            let settings = WorldSettings {
+                testers: is_closed.then(Vec::new),
+                ..WorldSettings::default()
+            };
+            let facts = Facts {
+                home: Some((loss.cluster, WorldId(id), Timestamp(1))),
+                settings: Some(((0, Position(position)), settings)),
+                deletion: (id == 1).then(Deletion::default),
+            };
+            let life = Archive::new(loss.bucket.clone(), "w", Timeline::first(id));
+            life.record(&facts, &Facts::default()).unwrap();
+        }
+        let lost = loss.lost_settings("w", WorldId(1), Some((0, Position(5))));
+        lost.unwrap().is_some_and(|it| it.testers.is_some())
+    }
+
+    #[test]
+    fn a_world_is_closed_again_if_it_or_its_successor_was_closed_in_what_is_lost() {
+        assert!(is_closed_again([(true, 6), (true, 7)]));
+        assert!(is_closed_again([(true, 6), (false, 7)]));
+        assert!(is_closed_again([(false, 2), (true, 7)]));
+        assert!(!is_closed_again([(false, 2), (false, 7)]));
     }
 }

@@ -102,7 +102,7 @@ impl Progress {
             self.directory = Some(DirectoryLoss::foresee(backups.bucket(), stopped.survey));
         }
         let account = (self.accounts.entry(stopped.name.to_owned()))
-            .or_insert_with(|| Account::new(stopped.name, forecast, backups));
+            .or_insert_with(|| Account::new(stopped.name, forecast, stopped.survey, backups));
         account.update(forecast, stopped.survey);
         Some(account)
     }

@@ -9,11 +9,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use reprise_archive::{Archive, Bucket, Timeline};
+use reprise_archive::{Bucket, Timeline};
 use reprise_node::survey::{Condition, DIRECTORY_NAME, Holding, Survey};
 use reprise_types::membership::EntryId;
 use reprise_types::{LogIndex, NodeId, WorldId};
 
+use super::account::archived_as;
 use crate::backup::jobs::side_by_side;
 use crate::past::lives;
 
@@ -42,7 +43,6 @@ pub(super) fn waiting_worlds(
             of_world.insert(inventory.node, copy);
         }
     }
-    let founding = survey.0.iter().find_map(|it| it.founding);
     let waiting = |(world, name): (WorldId, &str)| {
         let copies = copies.get(&world)?;
         let best = copies.values().max_by_key(|it| it.last)?;
@@ -54,10 +54,7 @@ pub(super) fn waiting_worlds(
         }
         let voters = best.voters.iter().filter_map(|it| copies.get(it));
         let last = voters.map(|it| it.last).max()?;
-        let (name, nonce) = match world {
-            WorldId::DIRECTORY => (Archive::DIRECTORY, founding?.0),
-            _ => (name, copies.values().find_map(|it| it.nonce)?),
-        };
+        let (name, nonce) = archived_as(name, copies.values().find_map(|it| it.nonce), survey)?;
         let name = name.to_owned();
         Some((world, Waiting { name, nonce, last }))
     };

@@ -29,7 +29,11 @@ fn wait_until_fenced(stage: &Stage) {
 }
 
 /// Replaces the world by its state at position 3, and returns its nonce.
-pub(crate) fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
+fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
+    replace_at(stage, fence, Position(3))
+}
+
+pub(crate) fn replace_at(stage: &Stage, fence: &Json, position: Position) -> Result<u64, String> {
     let answer = ask(stage, "GET", "restores", b"").unwrap();
     let bytes = hex::decode(answer["ledger"].as_str().unwrap()).unwrap();
     let mut ledger: Ledger = wire::decode(&bytes).unwrap();
@@ -39,7 +43,7 @@ pub(crate) fn replace(stage: &Stage, fence: &Json) -> Result<u64, String> {
         lines: vec![Line {
             line,
             life: line,
-            extent: Extent::Through(Position(3)),
+            extent: Extent::Through(position),
             has_accepted_loss: false,
         }],
         pending: vec![PendingName {

@@ -3,23 +3,27 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use reprise_types::WorldNonce;
+use reprise_types::{Position, WorldNonce};
 use serde_json::json;
 
 use crate::backups::with_folder;
-use crate::restore_routes::{ask, fence, replace};
+use crate::restore_routes::{ask, fence, replace_at};
 use crate::restore_sequels::life_in;
 use crate::rig::{assert_says, wait_until};
 
 #[test]
 fn a_world_that_awaits_its_restore_takes_no_order_and_its_feed_waits_for_it() {
     let (folder, operator, stage) = with_folder("mischief");
-    stage.run("write", json!({"text": "undone"}));
-    let nonce = WorldNonce(replace(&stage, &fence(&stage)).unwrap());
+    let position = Position(
+        stage.attempt("write", json!({"text": "kept"})).body["position"]
+            .as_u64()
+            .unwrap(),
+    );
+    let nonce = WorldNonce(replace_at(&stage, &fence(&stage), position).unwrap());
     ask(
         &stage,
         "PUT",
-        &format!("worlds/mischief?fill={nonce}&position=3"),
+        &format!("worlds/mischief?fill={nonce}&position={position}"),
         b"",
     )
     .unwrap();

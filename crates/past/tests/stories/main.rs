@@ -1,5 +1,6 @@
 //! Stories of small worlds whose pasts are written straight into an archive.
 
+mod ages;
 mod bisecting;
 #[expect(dead_code, reason = "these stories need none of its faults")]
 #[path = "../../../wal/tests/log/disk.rs"]

@@ -1,11 +1,12 @@
 //! Reading a node's data folder without changing it: to verify it, or to look into its past.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use reprise_archive::Spool;
 use reprise_directory as directory;
 use reprise_node::{Verified, Verifier};
 use reprise_past::{KeptLog, Recording};
@@ -51,11 +52,35 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
     let rows = (listing.world.iter()).flat_map(|world| directory::worlds(world.tables()));
     let names: BTreeMap<_, _> = rows.map(|row| (row.id, row.name)).collect();
 
-    let mut worlds = vec![summarise("(directory)".to_owned(), listing)];
-    for (id, log) in &recovered.worlds {
-        let name = names.get(id).cloned().unwrap_or_else(|| id.to_string());
+    // What waits for the archive is in no log or snapshot any more, and outlasts its copy.
+    let mut unsent = BTreeMap::<_, Vec<_>>::new();
+    for (id, fault) in Spool::verify(&verifier.folder)? {
+        unsent.entry(id).or_default().push(fault.to_string());
+    }
+    let mut ids = BTreeSet::from_iter(recovered.worlds.keys().chain(unsent.keys()).copied());
+    ids.remove(&WorldId::DIRECTORY);
+    let mut with_unsent = |id, mut verified: Verified| {
+        verified
+            .problems
+            .extend(unsent.remove(&id).unwrap_or_default());
+        verified
+    };
+
+    let mut worlds = vec![summarise(
+        "(directory)".to_owned(),
+        with_unsent(WorldId::DIRECTORY, listing),
+    )];
+    for id in ids {
+        let name = names.get(&id).cloned().unwrap_or_else(|| id.to_string());
         if only.is_none_or(|only| only == name) {
-            worlds.push(summarise(name, replay(&verifier, *id, log)));
+            let verified = recovered
+                .worlds
+                .get(&id)
+                .map(|log| replay(&verifier, id, log));
+            worlds.push(summarise(
+                name,
+                with_unsent(id, verified.unwrap_or_default()),
+            ));
         }
     }
     if let Some(only) = only {

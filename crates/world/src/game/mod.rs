@@ -36,7 +36,7 @@ use reprise_types::input::Invocation;
 use reprise_types::upgrade::Declarations;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Signature, TableId, Trigger, probe,
+    Outcome, Position, Reducer, ReducerId, SessionId, Signature, TableId, Trigger, probe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +117,8 @@ struct Live {
     declarations: Arc<Declarations>,
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
+    /// While it is being restored, where that began, if the revision then took note.
+    restored_since: Option<Position>,
     /// Those of the schema's tables whose rows are timers.
     timer_tables: Vec<TimerTable>,
     /// By reducer.
@@ -138,6 +140,7 @@ pub(crate) enum FrozenRules {
     Module(Terms),
     Restoring(Terms),
     Paused(Terms),
+    RestoringSince(Terms, Position),
 }
 
 impl Live {

@@ -145,7 +145,13 @@ impl Game {
                 (FrozenRules::Paused(live.terms), live.wasm.clone())
             }
             Rules::Module(live) => (FrozenRules::Module(live.terms), live.wasm.clone()),
-            Rules::Restoring(live) => (FrozenRules::Restoring(live.terms), live.wasm.clone()),
+            Rules::Restoring(live) => match live.restored_since {
+                Some(since) => (
+                    FrozenRules::RestoringSince(live.terms, since),
+                    live.wasm.clone(),
+                ),
+                None => (FrozenRules::Restoring(live.terms), live.wasm.clone()),
+            },
         }
     }
 
@@ -163,7 +169,10 @@ impl Game {
                 live.is_paused = matches!(rules, FrozenRules::Paused(_));
                 (Rules::Module(live), module.schema().clone())
             }
-            FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms)?,
+            FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms, None)?,
+            FrozenRules::RestoringSince(terms, since) => {
+                load_closed(&runtime, wasm, terms, Some(since))?
+            }
         };
         let tables = match rules {
             Rules::Directory => directory::grow(tables),
@@ -188,9 +197,10 @@ impl FrozenRules {
     pub(crate) fn hash(self, wasm: &[u8]) -> u128 {
         match self {
             Self::Unpublished | Self::Directory => 0,
-            Self::Module(terms) | Self::Restoring(terms) | Self::Paused(terms) => {
-                terms.hash(Module::hash_of(wasm))
-            }
+            Self::Module(terms)
+            | Self::Restoring(terms)
+            | Self::RestoringSince(terms, _)
+            | Self::Paused(terms) => terms.hash(Module::hash_of(wasm)),
         }
     }
 }
@@ -213,6 +223,7 @@ pub(super) fn load(
         schema_hash: module.schema_hash(),
         declarations: module.declarations().clone(),
         is_paused: false,
+        restored_since: None,
     };
     Ok((Box::new(live), module))
 }

@@ -7,7 +7,7 @@ use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
 use reprise_types::limits::UNCAPPED_QUOTA_BYTES;
-use reprise_types::{Bytes, Digest, Identity, Reducer, Revision, Schema, TableId};
+use reprise_types::{Bytes, Digest, Identity, Position, Reducer, Revision, Schema, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -53,12 +53,13 @@ impl Game {
         wasm: &Bytes,
         metering: u32,
         ceiling_us: u32,
+        since: Option<Position>,
     ) -> Result<(), LoadError> {
         let terms = Terms {
             metering,
             ceiling_us,
         };
-        let (rules, schema) = load_closed(&self.runtime, wasm, terms)?;
+        let (rules, schema) = load_closed(&self.runtime, wasm, terms, since)?;
         (self.rules, *self.store) = (rules, Store::new(schema));
         self.failed_timers = Arc::default();
         self.set_conversions(&[]);
@@ -121,9 +122,24 @@ impl Game {
         self.outside.carried_hash(self.hash())
     }
 
+    /// Fails if the counters end with the position of a `Begin` that another has followed. The hash would not show all
+    /// that this has erased.
+    fn check_beginning(&self, counters: &[u64]) -> Result<(), String> {
+        let Rules::Restoring(live) = &self.rules else {
+            return Err(NOT_BEGUN.to_owned());
+        };
+        match live
+            .restored_since
+            .zip(counters.get(self.tables().schema().tables.len()))
+        {
+            Some((latest, &own)) if latest.0 != own => Err(OVERTAKEN.to_owned()),
+            _ => Ok(()),
+        }
+    }
+
     /// Sets the counters, and fails unless what has been restored then has that hash.
     pub(crate) fn complete(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
-        self.check_restoring()?;
+        self.check_beginning(counters)?;
         for (table, &counter) in self.table_ids().zip(counters) {
             self.store.raise_counter(table, counter);
         }
@@ -178,13 +194,17 @@ pub(crate) fn in_steps<'a>(
 
 /// What an order is told until a restored world has opened.
 pub const BEING_RESTORED: &str = "that world is being restored; try again once it has opened";
+const OVERTAKEN: &str =
+    "another run has begun to restore that world; if it has stopped, run this again";
 const NOT_BEGUN: &str = "the step belongs to no restore that has begun here";
 
 pub(super) fn load_closed(
     runtime: &Runtime,
     wasm: &Bytes,
     terms: Terms,
+    since: Option<Position>,
 ) -> Result<(Rules, Arc<Schema>), LoadError> {
-    let (live, module) = load(runtime, wasm, terms)?;
+    let (mut live, module) = load(runtime, wasm, terms)?;
+    live.restored_since = since;
     Ok((Rules::Restoring(live), module.schema().clone()))
 }

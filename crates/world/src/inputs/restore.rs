@@ -229,16 +229,7 @@ impl World {
                 module,
                 metering,
                 ceiling_us,
-            } => match self.game.begin_restoring(module, *metering, *ceiling_us) {
-                Ok(()) => {
-                    self.forget_carried_receipts();
-                    self.ancestors.clear();
-                    self.game.outside = self.game.outside.before_restore(revision).into();
-                    Ok(())
-                }
-                Err(LoadError::Invalid(problem)) => Err(problem),
-                Err(LoadError::Host(fault)) => return Err(fault),
-            },
+            } => self.begin_restoring(module, *metering, *ceiling_us)?,
             Restoration::Rows { table, rows } => self.game.put_back(*table, rows, caller, revision),
             Restoration::FailedTimers {
                 form,
@@ -286,6 +277,31 @@ impl World {
         }
         let (position, result) = (self.clock.position, Ok(Bytes::new()));
         Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// Erases whatever an earlier restore has sent. The inner error is the module's.
+    fn begin_restoring(
+        &mut self,
+        module: &Bytes,
+        metering: u32,
+        ceiling_us: u32,
+    ) -> Result<Result<(), String>, HostFault> {
+        let revision = self.clock.revision;
+        let since = Features::at(revision)
+            .openings_follow_their_beginning
+            .then_some(self.clock.position);
+        match self
+            .game
+            .begin_restoring(module, metering, ceiling_us, since)
+        {
+            Ok(()) => {}
+            Err(LoadError::Invalid(problem)) => return Ok(Err(problem)),
+            Err(LoadError::Host(fault)) => return Err(fault),
+        }
+        self.forget_carried_receipts();
+        self.ancestors.clear();
+        self.game.outside = self.game.outside.before_restore(revision).into();
+        Ok(Ok(()))
     }
 
     /// Takes up where the old world stood. A template gives its matches no position.

@@ -10,7 +10,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::inbox::Inbox;
 use super::webhooks::DeliveryId;
 use super::{FailedOutcome, Lineage, Outgoing, Outside};
-use crate::limits::{MAX_EXCEPTIONS, MAX_OUTBOX_BYTES, MAX_REASON_BYTES, MAX_RESTORE_MARK_BYTES};
+use crate::limits::{
+    MAX_EXCEPTIONS, MAX_FAILED_OUTBOX_BYTES, MAX_OUTBOX_BYTES, MAX_REASON_BYTES,
+    MAX_RESTORE_MARK_BYTES,
+};
 
 /// The setting by which revision 7 marked a world until all that were restored with it were open.
 pub const RESTORE_SETTING: &str = "reprise-restore";
@@ -167,14 +170,14 @@ impl Outside {
                 }
                 Piece::Order(order) => *self = self.configured(&order)?,
                 Piece::Outgoing(outgoing) => {
-                    self.check(&outgoing)?;
+                    self.check(&outgoing, revision)?;
                     let queue = self.outbox.queue(outgoing.request.target.destination());
                     if queue.is_none_or(|it| it.last < outgoing.number) {
                         self.outbox.push(outgoing);
                     }
                 }
                 Piece::Failed(failed) => {
-                    self.check(&failed.outgoing)?;
+                    self.check(&failed.outgoing, revision)?;
                     self.outbox.keep_failed(failed);
                 }
                 Piece::Inbox(..) if piece.len() > 2 * MAX_EXCEPTIONS * MAX_REASON_BYTES => {
@@ -196,8 +199,12 @@ impl Outside {
         Ok(())
     }
 
-    fn check(&self, outgoing: &Outgoing) -> Result<(), String> {
-        if self.outbox.bytes() > 2 * MAX_OUTBOX_BYTES || !(1..1 << 62).contains(&outgoing.number) {
+    fn check(&self, outgoing: &Outgoing, revision: Revision) -> Result<(), String> {
+        let most_bytes = match Features::at(revision).restores_failed_outboxes {
+            true => MAX_FAILED_OUTBOX_BYTES,
+            false => 2 * MAX_OUTBOX_BYTES,
+        };
+        if self.outbox.bytes() > most_bytes || !(1..1 << 62).contains(&outgoing.number) {
             return Err("the outbox is larger than any world's".into());
         }
         outgoing.request.check()
@@ -283,5 +290,56 @@ impl Outside {
             },
             ..self.cleared()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Type;
+    use reprise_types::outside::{Request, TypedValue};
+
+    use super::*;
+
+    #[test]
+    fn a_full_outbox_whose_every_outcome_has_failed_is_restored() {
+        let request = std::sync::Arc::new(Request {
+            target: Target::World {
+                name: "e".into(),
+                reducer: "r".into(),
+            },
+            then: Some("t".into()),
+            value: TypedValue {
+                ty: Type::UNIT,
+                packed: Bytes::new(),
+            },
+        });
+        let mut old = Outside::default();
+        for number in 1..=MAX_OUTBOX_BYTES / crate::limits::OUTGOING_OVERHEAD_BYTES / 4 * 3 {
+            old.outbox.keep_failed(FailedOutcome {
+                outgoing: Outgoing {
+                    stream: StreamId([1; 16]),
+                    number,
+                    sent_at: Timestamp(0),
+                    bound_to: None,
+                    request: request.clone(),
+                    timer_of: None,
+                },
+                outcome: vec![0; 2 * MAX_REASON_BYTES].into(),
+                error: "x".repeat(MAX_REASON_BYTES),
+            });
+        }
+        let restore = |revision| {
+            let mut new = Outside::default();
+            for step in old.restoration(1 << 20) {
+                let Restoration::Outside(pieces) = step else {
+                    continue;
+                };
+                new.put_back(&pieces, revision)?;
+            }
+            Ok::<_, String>(new.outbox.bytes())
+        };
+
+        assert_eq!(restore(Revision::NEWEST), Ok(old.outbox.bytes()));
+        assert!(restore(Revision(8)).is_err());
     }
 }

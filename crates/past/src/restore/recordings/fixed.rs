@@ -129,6 +129,10 @@ impl Recording for FixedArchive {
         Ok(true)
     }
 
+    fn lag(&self, time: Timestamp) -> Result<Duration> {
+        self.archive.lag(time)
+    }
+
     fn lead(&self, time: Timestamp, now: Timestamp) -> Result<Duration> {
         self.archive.lead(time, now)
     }

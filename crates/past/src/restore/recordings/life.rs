@@ -13,7 +13,7 @@ use reprise_world::outside::Dealings;
 
 use super::fixed::FixedArchive;
 use crate::restore::Rollback;
-use crate::{Past, Point, State, Unrecorded};
+use crate::{Past, Point, State, Unrecorded, cause_of};
 
 pub(super) struct RecordedLife {
     /// In order. It has none if there is only a folder.
@@ -85,6 +85,18 @@ impl RecordedLife {
             }
         }
         Err(first_error.unwrap_or_else(|| anyhow!("the archive has nothing of that moment")))
+    }
+
+    /// Whether a later era has leapt over a position, which is then of log that an accepted loss gave up.
+    pub(super) fn has_given_up(&self, position: Position) -> bool {
+        let leaps_over = |past: &Past| {
+            let state = guarded(|| past.any_state_at(Point::Position(position)));
+            matches!(
+                state.err().as_ref().and_then(cause_of),
+                Some(Unrecorded::Between(..))
+            )
+        };
+        self.eras.iter().skip(1).any(|it| leaps_over(&it.1))
     }
 
     /// As [`Past::first_turn_by`].

@@ -25,7 +25,7 @@ use self::kept::KeptStates;
 use self::life::{RecordedLife, guarded};
 use self::watched::WatchedBucket;
 use super::session::Memo;
-use super::{Birth, DirectoryAt, Jobs, LifeId, Plan, Refusal, Request, Scope, Work, jobs};
+use super::{Birth, DirectoryAt, Jobs, LifeId, Plan, Planned, Refusal, Request, Scope, Work, jobs};
 use crate::{Past, Point, Recording, State, Unrecorded};
 
 /// See the [module](self). It fixes the end of each archive when it first reads that, so it serves for one attempt.
@@ -114,6 +114,12 @@ impl Recordings {
         if request.at == Point::End {
             return Ok(plan);
         }
+        if plan.record.is_some() && !request.accepts_loss {
+            plan.worlds.iter().try_for_each(|it| {
+                self.check_kept(it)
+                    .map_err(|error| Refusal::of(&it.name, error))
+            })?;
+        }
         let is_listed = matches!(request.scope, Scope::All { .. }) && request.listing.is_none();
         let terms = jobs::map(&*self.jobs, Work::Fetch, &plan.worlds, |world| {
             let mut world = world.clone();
@@ -130,6 +136,17 @@ impl Recordings {
             (pending.terms.0) = terms.get(&pending.name).unwrap_or(&pending.terms.0).clone();
         }
         Ok(plan)
+    }
+
+    /// A record has no place for an era, so it cannot say that log which a loss has given up counts again.
+    fn check_kept(&self, world: &Planned) -> Result<()> {
+        ensure!(
+            !self.life(&world.from)?.has_given_up(world.position),
+            "an accepted loss has given up position {}, and other worlds may have gone on without it. Add \
+             --accept-loss, or make a copy with --as and --closed",
+            world.position
+        );
+        Ok(())
     }
 
     /// The state that a world is to be filled from.

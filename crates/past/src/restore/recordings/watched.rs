@@ -28,7 +28,8 @@ impl WatchedBucket {
     pub(super) fn check(&self) -> Result<(), Refusal> {
         self.failure.get().map_or(Ok(()), |failure| {
             Err(Refusal::Archive(format!(
-                "cannot read the archive at {failure}. Try again; if a file can never be read, move it aside"
+                "the archive did not answer, so nothing has been changed: {failure}. Run this again. If one file can never \
+                 be read, move it out of the archive"
             )))
         })
     }
@@ -42,7 +43,7 @@ impl WatchedBucket {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Err(error),
                 Err(error) if error.raw_os_error().is_some() && tries < READ_TRIES => {}
                 Err(error) => {
-                    self.failure.get_or_init(|| format!("`{path}`: {error}"));
+                    self.failure.get_or_init(|| format!("{path}: {error}"));
                     return Err(error);
                 }
                 answer => return answer,

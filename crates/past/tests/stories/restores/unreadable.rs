@@ -13,7 +13,7 @@ use reprise_past::{Filter, Past};
 use reprise_types::{Bytes, Identity, LogIndex, Timestamp};
 
 use super::eras::lose_entries;
-use super::operator::{all, all_except, names};
+use super::operator::{accepting_loss, all, all_except, names};
 use super::{Fleet, passes};
 use crate::studio::{ALL, RUNTIME};
 
@@ -190,6 +190,22 @@ fn a_time_that_an_accepted_loss_has_given_up_is_refused_and_those_around_it_are_
         for point in [before, after] {
             assert_eq!(names(&fleet.plan(all(point)).unwrap()), ["east", "west"]);
         }
+    });
+}
+
+#[test]
+fn a_position_that_it_has_given_up_takes_no_worlds_place_unless_a_loss_is_accepted() {
+    passes(|fleet| {
+        let kept = Point::Position(fleet.play("west"));
+        let lost = Point::Position(fleet.play("west"));
+        lose_entries(fleet, 1);
+
+        assert_fails(
+            fleet.plan(fleet.replacing(&["west"], lost)),
+            "--accept-loss",
+        );
+        fleet.plan(fleet.replacing(&["west"], kept)).unwrap();
+        fleet.restore(accepting_loss(fleet.replacing(&["west"], lost)));
     });
 }
 
