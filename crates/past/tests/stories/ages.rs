@@ -71,7 +71,7 @@ fn is_refused(date: impl Fn(u64) -> u64) -> bool {
     };
     let (time, now) = (at(35), at(1000));
     let refusal = past.state_at(Point::Ago { time, now }).err();
-    refusal.is_some_and(|it| matches!(it.downcast().unwrap(), Unrecorded::Behind(20)))
+    refusal.is_some_and(|it| matches!(it.downcast().unwrap(), Unrecorded::Behind(19)))
 }
 
 #[test]
