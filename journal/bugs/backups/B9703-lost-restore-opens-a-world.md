@@ -1,14 +1,14 @@
-# B9703. `recover` opens a closed world, if the lost part of the directory had also restored it
+# B9703. `recover` opened a closed world, if the lost part of the directory had also restored it
 
-**Open.** **Found by** the outside check of recovery at 2f4e801e.
+**Found by** the outside check of recovery at 2f4e801e.
 
-**How it shows.** While one node is away, a world is closed and then put back with `restore --replace`. The other two disks are lost. `recover --accept-loss` lists the first life again, open, and a guest writes to it.
-The report does not say that it had been closed, though the archive has both lives as closed. Without the restore it is closed again.
-The report's advice, `restore --world ember --life …`, also lacks the `--replace` that a live name needs.
+**How it showed.** While one node was away, a world was closed and then put back with `restore --replace`. The other two disks were lost. `recover --accept-loss` listed the first life again, open, and a guest wrote to it.
+The report's advice for the later life also lacked the `--replace` that a live name needs.
 
-**The promise.** recovery.md: "With an archive, the command names each world that is given up or has lost such a change, and closes again any that had been closed." It takes two faults.
+**Cause.** `DirectoryLoss::foresee` read only the name's last life, and only if that was undeleted and had the kept id. So it also passed over a world that had been closed and then deleted.
 
-**Cause, as read.** `DirectoryLoss::foresee`, in `crates/cli/src/recover/directory.rs`, reads only the name's last life, and only if that is undeleted and has the kept id. So it also passes over a world that was closed and then deleted.
-It should read the kept world's own life, whatever became of it, and any later life of the name.
+**Fix.** It reads the kept world's own life, whatever became of that, and each later life of the name. The world is closed again if any of them was closed beyond what the directory keeps. The advice has `--replace` if the name is kept.
 
-**Test.** `operator-6/b9703_lost_restore_opens_a_world.py` in `tests/known-bugs`.
+**Test.** `a_world_is_closed_again_if_it_or_its_successor_was_closed_in_what_is_lost`, in `cli/src/recover/directory.rs`.
+
+**Cost.** A world is also closed if an unrelated one took its name in what was lost, and was closed. The report says so.

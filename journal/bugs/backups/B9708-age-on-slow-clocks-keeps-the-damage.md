@@ -1,12 +1,17 @@
-# B9708. While the nodes' clocks are slow, a restore to an age keeps the damage that it was to undo
+# B9708. While the nodes' clocks were slow, a restore to an age kept the damage that it was to undo
 
-**Open.** **Found by** the outside check of recovery at 2f4e801e.
+**Found by** the outside check of recovery at 2f4e801e.
 
-**How it shows.** The nodes' clocks are 20 s slow, and those of the store and the operator are right. `restore --replace --at '25s ago'` is meant to undo a write of 20 s ago. It exits with 0 and no note, and the write is still there. With right clocks it has gone.
+**How it showed.** The nodes' clocks were 20 s slow. `restore --replace --at '25s ago'` was meant to undo a write of 20 s ago. It exited with 0, and the write was still there.
 
-**The promise.** BAK-1 for the moment that was asked, and TIME-2. It takes wrong clocks. A clock that is put forward by over a minute leaves its worlds behind in the same way, until `accept-clocks`, though that was not run.
+**Cause.** [B620's fix](B620-age-on-a-clock-that-is-ahead.md) refuses an age only if the world's time was ahead of the store's.
 
-**Cause, as read.** [B620's fix](B620-age-on-a-clock-that-is-ahead.md) refuses an age only if the world's time was ahead of the store's (`origins`, in `crates/past/src/lib.rs`). Nothing asks whether the inputs that it keeps reached the store long after the age.
-An outage of the archive looks alike there, but a running cluster can be asked for its time.
+**Options.** Log that reached the store long after its own time is no proof, since an outage or a copy of the archive looks alike. Nor is a late heartbeat, since a copy has those too. A running cluster could be asked for its time, but a drill and a lost cluster have none to ask.
 
-**Test.** `operator-6/b9708_age_on_slow_clocks_keeps_the_damage.py` in `tests/known-bugs`.
+**Fix.** An age is refused if both are late by the same amount, to within an archive interval and 3 s: a voter's heartbeat, and an input that would be kept though it came over 3 s after the age (`past/src/lag.rs`). After an outage the heartbeat is prompt, and in a copy the log is later by its own age.
+
+**What is left.** Clocks that have been put right since leave no late heartbeat. Nor does a world that is behind its nodes' calendars. A copy whose last few seconds are asked for by their age may be refused.
+
+**Test.** `past/tests/stories/ages.rs`.
+
+**Cost.** For an age, each world's log is searched once more by date, and a segment or two are read.
