@@ -1,13 +1,17 @@
 # B9709. After clocks were ahead, `restore --all --at` deletes the worlds that have been made since
 
-**Open.** **Found by** the outside check of recovery at 2f4e801e.
+**Fixed.** **Found by** the outside check of recovery at 2f4e801e.
 
-**How it shows.** The machines reboot an hour ahead, and are put right. The directory's time stays ahead for twenty hours, and a world that is made now has the right time. `restore --all --replace --at` is given a time between two of that world's writes, at which `sql --at` reads it rightly.
+**How it showed.** The machines reboot an hour ahead, and are put right. The directory's time stays ahead for twenty hours, and a world that is made now has the right time. `restore --all --replace --at` is given a time between two of that world's writes, at which `sql --at` reads it rightly.
 The restore exits with 0 and no note. It has deleted that world, and has not brought it back. Older worlds whose time had stepped go back to before the step. An age is refused, with advice to give "a time as `reprise history` prints it". With right clocks it passes.
 
 **The promise.** BAK-4 and TIME-2, and "`--all --replace --at` takes every world back". It takes wrong clocks, and then plain use. The archive keeps the world.
 
-**Cause, as read.** One time is looked up in the directory and in every world, each by its own clock (`Source::choose` and `Cut::find`, in `crates/past/src/restore`). The directory stamped the world's creation an hour ahead, so it lists no such world yet.
-The check of a lead, in `origins` of `crates/past/src/lib.rs`, is made only for ages. A cut could make it for any time, and refuse if its members' leads differ.
+**Cause.** One time is looked up in the directory and in every world, each by its own clock (`Source::choose` and `Cut::find`, in `crates/past/src/restore`). The directory stamped the world's creation an hour ahead, so it lists no such world yet.
+The check of a lead, in `origins` of `crates/past/src/lib.rs`, is made only for ages.
 
-**Test.** `operator-6/b9709_directory_ahead_drops_new_worlds.py` in `tests/known-bugs`.
+**Fix.** A cut at a time is refused if the directory's last state has a world that was born by then, and that it did not list even 30 s later. The refusal names those worlds, and they can be restored by name. Any world that goes with no successor is now named too.
+
+**Cost.** One request for each live world that is younger than the point. A lead of under 30 s is not refused, nor is one that shows only in worlds that have since been deleted.
+
+**Test.** The story `a_directory_whose_time_is_ahead_does_not_drop_the_worlds_that_it_lists_too_late`.

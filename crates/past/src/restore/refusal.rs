@@ -10,14 +10,22 @@ use crate::limits::SHOWN_REASONS;
 /// See the [module](self).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// No directory in the archive says which worlds there were at the point.
+    /// No cluster had listed a world by the point, unless it was from before revision 8. Only then may a listing stand in.
     NoDirectory,
-    /// Several do, and none has taken the place of the others.
+    /// This cluster's directory no longer goes back to the point.
+    PrunedDirectory(FoundingId),
+    /// This cluster's directory cannot be replayed to the point, for this reason.
+    DamagedDirectory(FoundingId, String),
+    /// These worlds had been made by the time, but the directory's clock was ahead, and it lists them only later.
+    DirectoryAhead(Vec<String>),
+    /// Several clusters had worlds, and none has taken the place of the others.
     AmbiguousCluster(Vec<FoundingId>),
     /// These worlds cannot be brought to the point.
     Failed(BTreeMap<String, Failure>),
     /// These were not asked for, but the first restore of a lost cluster makes all of its worlds pending.
     OthersFailed(BTreeMap<String, Failure>),
+    /// These were excepted, and cannot wait to be restored later.
+    ExceptedFailed(BTreeMap<String, Failure>),
     /// These names are live, or are pending for other worlds.
     NamesTaken(Vec<String>),
     /// Each of these pairs is a world that was asked for, and another that stands in its place already.
@@ -37,7 +45,7 @@ pub enum Refusal {
     RecentForcedDeletion(Timestamp),
     /// Worlds that were deleted long before the point are said to have heard more from these than the cut keeps.
     HeardLongAgo(Vec<String>),
-    /// The archive's heartbeats or a directory cannot be read.
+    /// The archive cannot be read.
     Archive(String),
 }
 
@@ -142,6 +150,22 @@ impl fmt::Display for Refusal {
             Self::NoDirectory => out.write_str(
                 "the archive has no directory that says which worlds there were at that point",
             ),
+            Self::PrunedDirectory(cluster) => write!(
+                out,
+                "the directory of cluster {cluster} no longer goes back to that time, so nothing says which worlds there \
+                 were. Give a later --at, or name the worlds with --world and --with, or choose another --cluster"
+            ),
+            Self::DamagedDirectory(cluster, problem) => write!(
+                out,
+                "cannot read the directory of cluster {cluster}: {problem}. Give an --at before the damage, or name the \
+                 worlds with --world and --with, or choose another --cluster"
+            ),
+            Self::DirectoryAhead(names) => write!(
+                out,
+                "the directory's time was ahead of the clocks then, so it does not yet list these worlds, which had been \
+                 made: {}. Name the worlds to restore with --world and --with, or add --accept-loss to do without them",
+                names.join(", ")
+            ),
             Self::AmbiguousCluster(all) => write!(
                 out,
                 "several clusters have used this archive, and none has taken the place of the others; choose one of \
@@ -158,10 +182,16 @@ impl fmt::Display for Refusal {
                  restored. To do without them, add --accept-loss:\n{}",
                 Self::Failed(all.clone())
             ),
+            Self::ExceptedFailed(all) => write!(
+                out,
+                "an excepted world waits to be restored later, and these could not be. Mend them and run this again. \
+                 To give them up, with their side of any message, add --accept-loss:\n{}",
+                Self::Failed(all.clone())
+            ),
             Self::NamesTaken(names) => write!(
                 out,
                 "a world that is live or waiting to be restored is never overwritten: {}. Add --replace, or choose a \
-                 new name with --as, or with --all name it in --except",
+                 new name with --as, or with --all name it in --except and add --accept-loss",
                 names.join(", ")
             ),
             Self::LinesLive(all) => {
