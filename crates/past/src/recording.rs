@@ -44,6 +44,18 @@ pub trait Recording: Send + Sync {
     fn timeline(&self) -> Option<Timeline> {
         None
     }
+    /// The archives of what its world had done before it lost some of its past, in order.
+    fn earlier_eras(&self) -> Result<Vec<Archive>> {
+        Ok(Vec::new())
+    }
+    /// Fails if it is known to have lost the end of its log.
+    fn check_end(&self) -> Result<()> {
+        Ok(())
+    }
+    /// Whether a node's clock is known to have reached a time.
+    fn has_come(&self, _time: Timestamp) -> Result<bool> {
+        Ok(false)
+    }
     /// How many inputs it has beyond those, which it does not know to be committed.
     fn unconfirmed(&self) -> usize {
         0
@@ -54,6 +66,10 @@ pub trait Recording: Send + Sync {
     }
     /// How far the world's time is known to have been ahead, at a `time` before `now`.
     fn lead(&self, _time: Timestamp, _now: Timestamp) -> Result<Duration> {
+        Ok(Duration::ZERO)
+    }
+    /// How far it is known to have been behind, if that gives later inputs no later a `time`.
+    fn lag(&self, _time: Timestamp) -> Result<Duration> {
         Ok(Duration::ZERO)
     }
 }
@@ -108,8 +124,24 @@ impl Recording for Archive {
         Ok(Box::new(Archive::stretches(self, after)?.map(|it| Ok(it?))))
     }
 
+    fn earlier_eras(&self) -> Result<Vec<Archive>> {
+        Ok(self.prequels()?)
+    }
+
+    fn check_end(&self) -> Result<()> {
+        Ok(Archive::check_end(self)?)
+    }
+
+    fn has_come(&self, time: Timestamp) -> Result<bool> {
+        Ok(self.last_heartbeat()? >= Some(time))
+    }
+
     fn was_idle(&self, last: LogIndex, time: Timestamp) -> Result<bool> {
         Ok(Archive::was_idle(self, last, time)?)
+    }
+
+    fn lag(&self, time: Timestamp) -> Result<Duration> {
+        crate::lag::lag_at(self, time)
     }
 
     fn lead(&self, time: Timestamp, _: Timestamp) -> Result<Duration> {

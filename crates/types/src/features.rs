@@ -289,6 +289,10 @@ features! {
     /// The directory records each restore, what deleted worlds had heard, and when one was deleted without its state. A
     /// live world can be held still for a restore that is to replace it.
     records_restores: 8,
+    /// A token's restore leaves a name the terms that it has as a template or a match.
+    tokens_restores_keep_terms: 9,
+    /// A name has its quota from when a restore reserves it, so that freeing the name sheds none.
+    pending_names_keep_quotas: 9,
     /// The directory's primary passes on the question whether a world has started, and the answer.
     relays_starts: 8,
     /// A new world goes to three nodes that already share worlds, unless that would leave the load uneven.
@@ -315,6 +319,12 @@ features! {
     /// A world that is half restored takes no publish, and a world at its limit on settings can be marked as part
     /// of an unfinished restore.
     guards_unfinished_restores: 7,
+    /// A world that is half restored takes no order about its outbox, settings, secrets, senders or webhooks.
+    unopened_worlds_take_no_orders: 9,
+    /// A restore opens a world only if no other has begun there since it did.
+    openings_follow_their_beginning: 9,
+    /// A restore takes an outbox in which every request has failed with the longest error.
+    restores_failed_outboxes: 9,
     // Nodes and seats.
 
     /// A node tells its peers that it has been asked to stop, and logs the notes that it keeps for them.

@@ -73,6 +73,7 @@ mod read_copies;
 mod reboots;
 mod rejoining;
 mod repairs;
+mod restore_checks;
 mod restore_old_archives;
 mod restore_plans;
 #[cfg(debug_assertions)]
@@ -114,6 +115,7 @@ mod time_travel;
 mod tutorial;
 mod typescript;
 mod unindexed;
+mod unopened;
 mod update_rate;
 mod upgrades;
 mod users_files;

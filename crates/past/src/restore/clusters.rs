@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_directory::{Ledger, ReplacedCluster};
-use reprise_types::{FoundingId, Position, Timestamp, WorldId};
+use reprise_types::{FoundingId, Timestamp, WorldId};
 
 use super::session::Session;
-use super::{ClusterFacts, Directory, Refusal};
+use super::{ClusterFacts, Directory, DirectoryAt, Refusal, Work};
 use crate::Point;
+use crate::limits::MAX_CLOCK_SKEW;
 
 /// A cluster, and its directory at some point.
 #[derive(Clone)]
@@ -31,9 +32,10 @@ pub(super) struct Survey {
     pub begun: Vec<Source>,
     /// They had been founded, and no more.
     founded: Vec<ClusterFacts>,
-    /// No directory says.
+    /// They had yet to archive a directory.
     unrecorded: Vec<ClusterFacts>,
-    unreadable: Vec<(ClusterFacts, anyhow::Error)>,
+    /// Their directories are damaged, or no longer go back so far.
+    unreadable: Vec<(ClusterFacts, Refusal)>,
 }
 
 impl Source {
@@ -50,10 +52,42 @@ impl Source {
     pub(super) fn of(session: &Session, id: FoundingId, at: Point) -> Result<Self, Refusal> {
         let cluster = (session.facts.clusters()?.into_iter()).find(|it| it.id == id);
         let unknown = || Refusal::Archive(format!("the archive has no cluster {id}"));
-        let cluster = Some(cluster.ok_or_else(unknown)?).filter(|it| it.has_directory);
-        let cluster = cluster.ok_or(Refusal::NoDirectory)?;
-        let directory = session.directory(id, at)?.ok_or(Refusal::NoDirectory)?;
-        Ok(Self::new(cluster, directory))
+        Self::read(session, cluster.ok_or_else(unknown)?, at)?.ok_or(Refusal::NoDirectory)
+    }
+
+    /// There is none if the cluster had yet to be founded.
+    fn read(session: &Session, cluster: ClusterFacts, at: Point) -> Result<Option<Self>, Refusal> {
+        let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
+        match directory.unwrap_or(Ok(DirectoryAt::BeforeRevision8)) {
+            Ok(DirectoryAt::State(directory)) => Ok(Some(Self::new(cluster, directory))),
+            Ok(DirectoryAt::NotFounded) => Ok(None),
+            Ok(DirectoryAt::BeforeRevision8) => Err(Refusal::NoDirectory),
+            Ok(DirectoryAt::Pruned(_)) => Err(Refusal::PrunedDirectory(cluster.id)),
+            Err(error) => Err(Refusal::DamagedDirectory(cluster.id, format!("{error:#}"))),
+        }
+    }
+
+    /// Fails if the directory's time was so far ahead that it lacks worlds which had been made by the time.
+    pub(super) fn check_clock(&self, session: &Session, time: Timestamp) -> Result<(), Refusal> {
+        // Damage after the point stops no restore.
+        let last = Self::read(session, self.cluster, Point::End).ok().flatten();
+        let worlds = last.iter().flat_map(|it| it.ledger.worlds.values());
+        let later = Vec::from_iter(worlds.filter(|it| it.id > self.ledger.newest));
+        let early = session.map(Work::Fetch, &later, |&life| {
+            let born = session.facts.birth(&life.into()).ok()??.time?;
+            (born <= time).then_some(life)
+        });
+        let mut early = Vec::from_iter(early.into_iter().flatten());
+        if !early.is_empty() {
+            let newest = (session.facts).newest_world_by(self.cluster.id, time + MAX_CLOCK_SKEW)?;
+            early.retain(|it| it.id > newest);
+        }
+        match early.is_empty() || session.request.accepts_loss {
+            true => Ok(()),
+            false => Err(Refusal::DirectoryAhead(
+                early.iter().map(|it| it.name.clone()).collect(),
+            )),
+        }
     }
 
     /// The cluster that the request is for.
@@ -72,12 +106,8 @@ impl Source {
         }
         let mut survey = Survey::at(session, at)?;
         survey.begun.retain(|it| Some(it.cluster.id) != but);
-        if let Some((cluster, error)) = survey.unreadable.pop() {
-            let advice = format!(
-                "cannot read the directory of cluster {}; to restore from another, give --cluster",
-                cluster.id
-            );
-            return Err(error.context(advice).into());
+        if let Some((_, refusal)) = survey.unreadable.pop() {
+            return Err(refusal);
         }
         if survey.begun.len() > 1 {
             let mut ids = Vec::from_iter(survey.begun.iter().map(|it| it.cluster.id));
@@ -110,19 +140,18 @@ impl Survey {
             if replaced.has(&cluster) {
                 continue;
             }
-            let directory = (cluster.has_directory).then(|| session.directory(cluster.id, at));
-            match directory.transpose().map(Option::flatten) {
-                Ok(Some(directory)) => {
-                    let source = Source::new(cluster, directory);
+            match Source::read(session, cluster, at) {
+                Ok(Some(source)) => {
                     replaced.add(&source.ledger.replaced);
                     if source.ledger.newest > WorldId::DIRECTORY || source.ledger.generation > 0 {
                         survey.begun.push(source);
-                    } else if source.directory.position > Position(0) {
+                    } else {
                         survey.founded.push(cluster);
                     }
                 }
-                Ok(None) => survey.unrecorded.push(cluster),
-                Err(error) => survey.unreadable.push((cluster, error)),
+                Ok(None) => {}
+                Err(Refusal::NoDirectory) => survey.unrecorded.push(cluster),
+                Err(refusal) => survey.unreadable.push((cluster, refusal)),
             }
         }
         survey.begun.retain(|it| !replaced.has(&it.cluster));

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use reprise_directory::{
-    self as directory, Extent, KeptReceipts, Ledger, Life, Line, Place, Record, ReplacedCluster,
-    WholeCut,
+    self as directory, Extent, KeptReceipts, Ledger, Life, Line, Record, ReplacedCluster, WholeCut,
 };
 use reprise_types::{FoundingId, Position, Timestamp, WorldId};
 use reprise_world::limits::UNKNOWN_POSITIONS;
@@ -17,7 +16,7 @@ use super::cut::{Cut, Register};
 use super::named::{Target, plan_targets};
 use super::record::{self, Draft};
 use super::session::Session;
-use super::{Failure, LeftOut, LifeId, Plan, Refusal, Rule, Wanted, Work};
+use super::{Failure, LeftOut, LifeId, Plan, Refusal, Rule, Work, pending};
 use crate::Point;
 
 /// A cut, as the states to fill.
@@ -46,6 +45,9 @@ impl<'a> Selection<'a> {
         at: Point,
         is_optional: &dyn Fn(&str) -> bool,
     ) -> Result<Self, Refusal> {
+        if let Some((source, time)) = source.as_ref().zip(at.time()) {
+            source.check_clock(session, time)?;
+        }
         let listing = session.request.listing.as_ref();
         let register =
             (source.as_ref().map(Register::Directory)).or(listing.map(Register::Listing));
@@ -78,7 +80,7 @@ impl<'a> Selection<'a> {
                 Some(it.asked.position),
             )
         });
-        let pending = pending_of(&selection.catalog)?.into_iter();
+        let pending = pending::all_wanted(&selection.catalog.ledger)?.into_iter();
         let wanted = Vec::from_iter(members.chain(pending.map(|it| (it.0, it.1, None))));
         let catalog = &selection.catalog;
         let found = session.map(Work::Replay, &wanted, |it| match it.2 {
@@ -297,12 +299,13 @@ impl<'a> Selection<'a> {
             });
             record.named_floors.extend(floors);
         }
-        if session.request.listing.is_none() {
+        let Some(listing) = &session.request.listing else {
             return Ok(());
-        }
+        };
 
-        // No directory knows of the last cluster's worlds, so every life that has had one of these names counts.
-        let names = Vec::from_iter(self.targets.values().map(|it| &it.wanted.name));
+        // No directory knows of the last cluster's worlds, so every archived life counts.
+        let names = self.targets.values().map(|it| &it.wanted.name);
+        let names = Vec::from_iter(BTreeSet::from_iter(names.chain(&listing.names)));
         let floors = session.map(Work::Replay, &names, |&name| {
             let lives = session.facts.lives(name)?;
             let others = (lives.iter()).filter(|it| !restored.contains(&(name, it.nonce)));
@@ -344,18 +347,4 @@ fn listed_ledger(session: &Session, cut: &Cut, cluster: Option<FoundingId>) -> R
         worlds: lives.into_iter().collect(),
         ..Ledger::default()
     })
-}
-
-/// Each pending name, with the position that it is to be filled from.
-pub(super) fn pending_of(catalog: &Catalog) -> Result<Vec<(Wanted, Position)>> {
-    let wanted = |pending: &directory::PendingName| {
-        let Place { life, position } = catalog.ledger.source(pending);
-        let wanted = Wanted {
-            name: pending.name.clone(),
-            from: (&catalog.life(life)?).into(),
-            settings: pending.terms.0.clone(),
-        };
-        Ok((wanted, position))
-    };
-    catalog.ledger.pending.values().map(wanted).collect()
 }

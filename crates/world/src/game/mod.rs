@@ -36,7 +36,7 @@ use reprise_types::input::Invocation;
 use reprise_types::upgrade::Declarations;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Signature, TableId, Trigger, probe,
+    Outcome, Position, Reducer, ReducerId, SessionId, Signature, TableId, Trigger, probe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::QuotaUsage;
 pub(crate) use self::relapses::Relapses;
+pub use self::restoring::BEING_RESTORED;
 pub(crate) use self::restoring::in_steps;
 pub(crate) use self::retired::Retired;
 pub use self::scout::{ScoutRunner, ScoutView};
@@ -116,6 +117,8 @@ struct Live {
     declarations: Arc<Declarations>,
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
+    /// While it is being restored, where that began, if the revision then took note.
+    restored_since: Option<Position>,
     /// Those of the schema's tables whose rows are timers.
     timer_tables: Vec<TimerTable>,
     /// By reducer.
@@ -137,6 +140,7 @@ pub(crate) enum FrozenRules {
     Module(Terms),
     Restoring(Terms),
     Paused(Terms),
+    RestoringSince(Terms, Position),
 }
 
 impl Live {

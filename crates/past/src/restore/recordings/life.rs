@@ -13,7 +13,7 @@ use reprise_world::outside::Dealings;
 
 use super::fixed::FixedArchive;
 use crate::restore::Rollback;
-use crate::{Past, Point, State, Unrecorded};
+use crate::{Past, Point, State, Unrecorded, cause_of};
 
 pub(super) struct RecordedLife {
     /// In order. It has none if there is only a folder.
@@ -87,6 +87,18 @@ impl RecordedLife {
         Err(first_error.unwrap_or_else(|| anyhow!("the archive has nothing of that moment")))
     }
 
+    /// Whether a later era has leapt over a position, which is then of log that an accepted loss gave up.
+    pub(super) fn has_given_up(&self, position: Position) -> bool {
+        let leaps_over = |past: &Past| {
+            let state = guarded(|| past.any_state_at(Point::Position(position)));
+            matches!(
+                state.err().as_ref().and_then(cause_of),
+                Some(Unrecorded::Between(..))
+            )
+        };
+        self.eras.iter().skip(1).any(|it| leaps_over(&it.1))
+    }
+
     /// As [`Past::first_turn_by`].
     pub(super) fn first_turn(
         &self,
@@ -94,8 +106,9 @@ impl RecordedLife {
         holds: impl Fn(&World, Option<&Dealings>) -> bool,
     ) -> Result<Rollback> {
         let mut end = end;
-        for past in self.pasts() {
+        for (place, past) in self.pasts().enumerate() {
             match guarded(|| past.first_turn_by(end, &holds)) {
+                Err(error) if place == 0 && self.is_folder_behind && is_beyond_the_end(&error) => {}
                 Err(error) => end = end.min(start_of(&error).ok_or(error)?),
                 turn => return turn,
             }
