@@ -227,8 +227,8 @@ impl DirectorySnapshot {
         members.map(|it| it.url).collect()
     }
 
-    /// Where clients can be served a world.
-    pub fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
+    /// Where players can be served a world. An answer that an administrator may get needs [`Self::urls_for`].
+    pub fn urls_for_players(&self, world: WorldId, config: &Config) -> Vec<String> {
         let members = self
             .servers(world)
             .filter_map(|node| self.member(node, config));
@@ -240,7 +240,7 @@ impl DirectorySnapshot {
         !client.is_owner() || node == config.node || !self.is_reader(node)
     }
 
-    /// Those of a world's [`urls`](Self::urls) that this client may be told to go to.
+    /// Those of a world's [URLs](Self::urls_for_players) that this client may be told to go to.
     pub fn urls_for(&self, client: Identity, world: WorldId, config: &Config) -> Vec<String> {
         let nodes = self
             .servers(world)

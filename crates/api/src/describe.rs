@@ -138,7 +138,7 @@ impl Api<'_> {
             }),
             "translating_clients": shown.and(world).map(|it| self.process.translating_clients.count(it)),
             "rigid_clients": shown.and(world).map(|it| self.process.rigid_clients.count(it)),
-            "urls": shown.and(world).map(|it| self.directory.urls(it, config)),
+            "urls": shown.and(world).map(|it| self.directory.urls_for(requester, it, config)),
             "overloaded": status.is_outrun || route.is_limiting(),
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(route.upgrade()).map(upgrade),

@@ -297,6 +297,18 @@ impl Api<'_> {
         json!({
             "worlds": worlds.map(|row| self.describe_world(&row)).collect::<Json>(),
             "pending": pending.map(|it| it.name).collect::<Json>(),
+            "directory": self.describe_seats(WorldId::DIRECTORY),
+        })
+    }
+
+    fn describe_seats(&self, world: WorldId) -> Json {
+        let placement = self.placement(world);
+        let voters = placement.seating.voters.iter().copied();
+        json!({
+            "id": world,
+            "voters": self.names(voters.clone()),
+            "joining": self.names(placement.joiners()),
+            "leaving": self.names(voters.filter(|it| !placement.goal.contains(it))),
         })
     }
 
@@ -304,12 +316,14 @@ impl Api<'_> {
         let placement = self.placement(row.id);
         let copies = directory::copies_of(self.directory.tables(), row.id);
         let read_copies = copies.iter().filter(|copy| copy.is_read_copy);
+        let seats = self.describe_seats(row.id);
         let description = json!({
             "id": row.id,
             "name": row.name,
             "nonce": WorldNonce(row.nonce).to_string(),
-            "voters": self.names(placement.seating.voters.iter().copied()),
-            "joining": self.names(placement.joiners()),
+            "voters": seats["voters"],
+            "joining": seats["joining"],
+            "leaving": seats["leaving"],
             "read_copies": self.names(read_copies.map(|copy| copy.node)),
             "bytes": placement.weight.bytes,
             "work_us_per_s": placement.weight.work_us_per_s,

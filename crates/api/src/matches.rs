@@ -141,7 +141,7 @@ impl Api<'_> {
         key: &str,
     ) -> Result<Json, Error> {
         let row = self.listed_match(pending, key)?;
-        let urls = self.directory.urls(row.id, &self.process.config);
+        let urls = (self.directory).urls_for(pending.caller, row.id, &self.process.config);
         Ok(json!({"name": row.name, "nonce": WorldNonce(row.nonce).to_string(), "urls": urls}))
     }
 

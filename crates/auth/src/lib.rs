@@ -92,6 +92,8 @@ pub struct Account {
     pub claims: Vec<(String, String)>,
     /// The worlds that they may enter, named as in a [`Grant`](reprise_directory::Grant).
     pub worlds: Vec<String>,
+    /// Whether the issuer named none, so that those are the nodes' default for every player.
+    pub has_default_worlds: bool,
 }
 
 /// Someone who has proven who they are.
@@ -103,6 +105,8 @@ pub struct Bearer {
     pub new_token: Option<String>,
     /// The worlds that a player's token names.
     worlds: Vec<String>,
+    /// Whether those are only the nodes' default. They then open no closed world.
+    has_default_worlds: bool,
     /// A packed `Option<Account>`, if the studio has vouched for them.
     account: Option<Bytes>,
 }
@@ -115,6 +119,7 @@ impl Bearer {
             new_token: None,
             account: None,
             worlds: vec!["*".to_owned()],
+            has_default_worlds: false,
         }
     }
 

@@ -91,7 +91,7 @@ impl Bearer {
         let will_be_closed = !self.identity.is_owner()
             && directory::find(listed, &name).is_none()
             && directory::is_closed_to(listed, template, self.identity);
-        match will_be_closed && !self.worlds.contains(&name) {
+        match will_be_closed && !self.is_meant_for(&name) {
             true => Err(ErrorCode::Forbidden.because(format!(
                 "`{template}` is closed to players, so a token must name `{name:.64}` in full to make it"
             ))),
@@ -99,12 +99,17 @@ impl Bearer {
         }
     }
 
-    /// Whether this is a player whom the world is closed to. A token that names it in full was meant for
-    /// it, and so opens it. A pattern does not, since `ember*` may have been written before `ember-staging` was made.
+    /// Whether this is a player whom the world is closed to. A token that was meant for it opens it.
     pub fn is_shut_out_of(&self, world: &str, listed: &Tables) -> bool {
         !self.identity.is_owner()
             && directory::is_closed_to(listed, world, self.identity)
-            && !self.worlds.iter().any(|it| it == world)
+            && !self.is_meant_for(world)
+    }
+
+    /// Whether the issuer has named the world in full, for this player. A pattern does not count, since `ember*` may
+    /// have been written before `ember-staging` was made.
+    fn is_meant_for(&self, world: &str) -> bool {
+        !self.has_default_worlds && self.worlds.iter().any(|it| it == world)
     }
 }
 

@@ -20,6 +20,9 @@ use super::keys::{Seal, lacks_signature};
 use super::{Account, Bearer};
 use crate::Authenticator;
 
+/// Comes first among a pass's worlds if they are the nodes' default. An older node takes it for a name which no world has.
+const DEFAULT_MARK: &str = "?";
+
 impl Authenticator {
     /// Whether a client who signs in with this may be owed a token that this node cannot make.
     pub fn must_sign_in_elsewhere(&self, token: Option<&str>) -> bool {
@@ -141,8 +144,11 @@ impl Authenticator {
         // No world has such a name, and in a pass it would be read as something else.
         account
             .worlds
-            .retain(|world| !world.contains([',', '.', ACCOUNT_MARK]));
+            .retain(|world| !world.contains([',', '.', ACCOUNT_MARK]) && world != DEFAULT_MARK);
         let mut worlds = account.worlds.join(",");
+        if account.has_default_worlds {
+            worlds = format!("{DEFAULT_MARK},{worlds}");
+        }
         let packed = account.packed(guest);
         worlds.extend(
             packed
@@ -154,6 +160,7 @@ impl Authenticator {
             identity,
             new_token: self.sign(&format!("{identity}:0{}:{worlds}", expiry.0)),
             worlds: account.worlds,
+            has_default_worlds: account.has_default_worlds,
         }
     }
 
@@ -174,7 +181,9 @@ fn read_claim(claim: &str) -> Option<(Bearer, Timestamp)> {
     let Some(expiry) = parts.next() else {
         return Some((bearer, Timestamp(i64::MAX)));
     };
-    bearer.worlds = parts.next()?.split(',').map(str::to_owned).collect();
+    let mut worlds = parts.next()?.split(',').peekable();
+    bearer.has_default_worlds = worlds.next_if_eq(&DEFAULT_MARK).is_some();
+    bearer.worlds = worlds.map(str::to_owned).collect();
     // Earlier releases put no 0 before the expiry, and copied a JWT's worlds even if they had the mark.
     if expiry.starts_with('0')
         && let Some(account) = bearer.worlds.pop_if(|it| it.starts_with(ACCOUNT_MARK))

@@ -1,11 +1,12 @@
 //! `reprise node zones`: whether all of a zone's nodes may restart at once.
 //!
-//! They may while the directory and every world keep a majority of their voters on ready nodes in other zones, and
+//! They may while the directory and every world keep a majority of ready voters in other zones, and
 //! would still do so if the moves that are under way ended first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use reprise_types::WorldId;
 use reprise_types::membership::MAX_SEATS;
 use serde_json::{Value, json};
 
@@ -25,16 +26,52 @@ pub(crate) struct Zones {
     cluster: Cluster,
 }
 
+/// What a node's copies could do for their worlds.
+enum Readiness {
+    Down,
+    /// They all serve, but for those of the worlds with these ids.
+    Except(BTreeSet<u64>),
+}
+
+impl Readiness {
+    /// Another node may have taken a dead one's address, so only an answer in its own name counts.
+    fn of(node: &Value, cluster: &Cluster) -> Self {
+        let ask = |probe| {
+            let answer = cluster.ask_probe(&plain(&node["url"]), probe);
+            answer.filter(|it| it["node"] == node["name"])
+        };
+        let answer = (node["up"] == true).then(|| ask("ready").or_else(|| ask("unready")));
+        answer.flatten().map_or(Self::Down, |it| {
+            Self::Except(
+                list(&it["worlds"])
+                    .iter()
+                    .filter_map(Value::as_u64)
+                    .collect(),
+            )
+        })
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Except(worlds) if worlds.is_empty())
+    }
+
+    /// A node that is behind with the directory may not know which copies it should have.
+    fn serves(&self, world: &Value) -> bool {
+        let ids = [Some(WorldId::DIRECTORY.0), world["id"].as_u64()];
+        matches!(self, Self::Except(worlds) if ids.iter().flatten().all(|it| !worlds.contains(it)))
+    }
+}
+
 impl Zones {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let nodes = self.cluster.send(&Request::get("nodes"))?;
         let nodes = list(&nodes["nodes"]);
-        let is_ready = |node: &Value| Ok(self.cluster.is_ready(&plain(&node["url"])));
-        let are_ready = side_by_side(nodes, REQUESTS, is_ready)?;
+        let ask = |node: &Value| Ok(Readiness::of(node, &self.cluster));
+        let readiness = side_by_side(nodes, REQUESTS, ask)?;
         // The voters are read last, so that they are no older than the nodes' word for their seats.
         let worlds = self.cluster.send(&Request::get("worlds"))?;
 
-        let mut zones = survey(nodes, &are_ready, list(&worlds["worlds"]));
+        let mut zones = survey(nodes, &readiness, &worlds);
         if let Some(zone) = &self.zone {
             zones.retain(|it| it["zone"] == *zone);
             ensure!(!zones.is_empty(), "no node is in the zone `{zone}`");
@@ -62,37 +99,28 @@ impl Zones {
 }
 
 /// A row for each zone. The nodes that name none count as one.
-fn survey(nodes: &[Value], are_ready: &[bool], worlds: &[Value]) -> Vec<Value> {
-    let mut zones = BTreeMap::<String, Vec<(&Value, bool)>>::new();
-    for (node, &is_ready) in nodes.iter().zip(are_ready) {
-        let zone = node["zone"].as_str().unwrap_or_default().to_owned();
-        zones
-            .entry(zone)
-            .or_default()
-            .push((&node["name"], is_ready));
+fn survey(nodes: &[Value], readiness: &[Readiness], listing: &Value) -> Vec<Value> {
+    let mut zones = BTreeMap::<&str, BTreeMap<&str, &Readiness>>::new();
+    for (node, readiness) in nodes.iter().zip(readiness) {
+        let [zone, name] = ["zone", "name"].map(|it| node[it].as_str().unwrap_or_default());
+        zones.entry(zone).or_default().insert(name, readiness);
     }
-    let voters = nodes.iter().filter(|it| it["directory"] == true);
-    let voters = Vec::from_iter(voters.map(|it| &it["name"]));
-    let directory = json!({"name": DIRECTORY, "voters": voters});
+    let all = BTreeMap::from_iter(zones.values().flatten().map(|(&name, &it)| (name, it)));
 
-    let describe = |(zone, own): (&String, &Vec<(&Value, bool)>)| {
-        let others = zones.iter().filter(|it| it.0 != zone).flat_map(|it| it.1);
-        let left = BTreeSet::from_iter(others.filter(|it| it.1).map(|it| it.0.as_str()));
-        let would_stop = |world: &&Value| {
-            let (voters, joining) = (list(&world["voters"]), list(&world["joining"]));
-            let is_left = |it: &&Value| left.contains(&it.as_str());
-            let kept = voters.iter().filter(is_left).count();
-            // A joiner that finds no empty seat takes another's, and the list does not say whose.
-            let arriving = joining.iter().filter(|it| !is_left(it)).count();
-            let displaced = arriving.saturating_sub(MAX_SEATS.saturating_sub(voters.len()));
-            kept.saturating_sub(displaced) * 2 <= MAX_SEATS.min(voters.len() + arriving)
-        };
-        let stopped = [&directory].into_iter().chain(worlds).filter(would_stop);
+    // An earlier release lists only the directory's voters, and only with the nodes.
+    let voters = nodes.iter().filter(|it| it["directory"] == true);
+    let voters = json!({"voters": Vec::from_iter(voters.map(|it| &it["name"]))});
+    let mut directory = listing.get("directory").cloned().unwrap_or(voters);
+    directory["name"] = DIRECTORY.into();
+
+    let describe = |(zone, own): (&&str, &BTreeMap<&str, &Readiness>)| {
+        let worlds = [&directory].into_iter().chain(list(&listing["worlds"]));
+        let stopped = worlds.filter(|it| would_stop(it, own, &all));
         let stopped = Vec::from_iter(stopped.map(|it| &it["name"]));
         json!({
             "zone": zone,
-            "nodes": Vec::from_iter(own.iter().map(|it| it.0)),
-            "unready": Vec::from_iter(own.iter().filter(|it| !it.1).map(|it| it.0)),
+            "nodes": Vec::from_iter(own.keys()),
+            "unready": Vec::from_iter(own.iter().filter(|it| !it.1.is_whole()).map(|it| it.0)),
             "may_restart": stopped.is_empty(),
             "would_stop": stopped,
         })
@@ -100,21 +128,56 @@ fn survey(nodes: &[Value], are_ready: &[bool], worlds: &[Value]) -> Vec<Value> {
     zones.iter().map(describe).collect()
 }
 
+/// Whether a world would be left without a majority, either as it stands or once a joiner in the zone had a seat.
+/// A joiner elsewhere can do no harm, since it serves before it is seated.
+fn would_stop(
+    world: &Value,
+    zone: &BTreeMap<&str, &Readiness>,
+    all: &BTreeMap<&str, &Readiness>,
+) -> bool {
+    let names = |key| list(&world[key]).iter().filter_map(Value::as_str);
+    let is_kept =
+        |name: &&str| !zone.contains_key(name) && all.get(name).is_some_and(|it| it.serves(world));
+    let (seats, kept) = (
+        names("voters").count(),
+        names("voters").filter(is_kept).count(),
+    );
+    let arriving = names("joining").filter(|it| zone.contains_key(it)).count();
+
+    // A joiner that finds no empty seat takes a leaver's. An earlier release does not say who those are.
+    let leavers = match world.get("leaving") {
+        Some(_) => names("leaving").filter(is_kept).count(),
+        None => kept,
+    };
+    let displaced = arriving.saturating_sub(MAX_SEATS.saturating_sub(seats));
+    (kept - displaced.min(leavers)) * 2 <= MAX_SEATS.min(seats + arriving)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// What each of the zones a, b and c would stop. They have two nodes each, and the first of each has the directory.
-    fn stopped_by_zone(unready: &str, voters: &[&str]) -> Value {
-        stopped_while_joining(unready, voters, &[])
+    fn stopped_by_zone(down: &str, voters: &[&str]) -> Value {
+        let readiness = |name: &str| match name == down {
+            true => Readiness::Down,
+            false => Readiness::Except([].into()),
+        };
+        let world = json!({"id": 1, "name": "vale", "voters": voters});
+        stopped(readiness, &json!({"worlds": [world]}))
     }
 
-    fn stopped_while_joining(unready: &str, voters: &[&str], joining: &[&str]) -> Value {
+    fn stopped(readiness: impl Fn(&str) -> Readiness, listing: &Value) -> Value {
         let names = ["a1", "a2", "b1", "b2", "c1", "c2"];
         let node = |it: &str| json!({"name": it, "zone": it[..1], "directory": it.ends_with('1')});
-        let world = json!({"name": "vale", "voters": voters, "joining": joining});
-        let zones = survey(&names.map(node), &names.map(|it| it != unready), &[world]);
+        let zones = survey(&names.map(node), &names.map(readiness), listing);
         zones.iter().map(|it| it["would_stop"].clone()).collect()
+    }
+
+    /// The joiner is catching up with the world that has this id.
+    fn while_joining(joiner: &str, world: u64, listing: &Value) -> Value {
+        let unready = |name: &str| (name == joiner).then_some(world).into_iter();
+        stopped(|it| Readiness::Except(unready(it).collect()), listing)
     }
 
     #[test]
@@ -141,8 +204,27 @@ mod tests {
 
     #[test]
     fn a_zone_may_not_restart_while_it_is_about_to_get_a_worlds_second_seat() {
-        let in_a = |voters| stopped_while_joining("a2", voters, &["a2"])[0].take();
+        let in_a = |voters: &[&str]| {
+            let world = json!({"id": 1, "name": "vale", "voters": voters, "joining": ["a2"]});
+            while_joining("a2", 1, &json!({"worlds": [world]}))[0].take()
+        };
         assert_eq!(in_a(&["a1", "b2", "c2"]), json!(["vale"]));
         assert_eq!(in_a(&["b2", "c2"]), json!([]));
+    }
+
+    #[test]
+    fn nor_the_directorys() {
+        let seats =
+            json!({"id": 0, "voters": ["a1", "b1", "c1"], "joining": ["a2"], "leaving": ["b1"]});
+        let stopped = while_joining("", 0, &json!({"directory": seats}));
+        assert_eq!(stopped, json!([[DIRECTORY], [], []]));
+    }
+
+    #[test]
+    fn a_move_within_a_zone_holds_up_no_restart() {
+        let moving = json!({"id": 1, "name": "vale", "voters": ["a1", "b2", "c2"], "joining": ["a2"], "leaving": ["a1"]});
+        let other = json!({"id": 2, "name": "dale", "voters": ["a2", "b2", "c2"]});
+        let stopped = while_joining("a2", 1, &json!({"worlds": [moving, other]}));
+        assert_eq!(stopped, json!([[], [], []]));
     }
 }

@@ -43,7 +43,7 @@ impl Gateway {
             }
             ServerMessage::invitation(member.url.clone(), urls)
         };
-        let others = invite(self.directory.urls(world, config));
+        let others = invite(self.directory.urls_for_players(world, config));
         let owners = (self.directory.may_send(Identity::OWNER, to, config))
             .then(|| invite(self.directory.urls_for(Identity::OWNER, world, config)));
         // More than were asked for could tip the balance the other way.

@@ -40,8 +40,8 @@ impl Gateway {
         }
         self.routes.unswept.extend(&changed);
         for world in changed {
-            let urls = self.directory.urls(world, &process.config);
-            if !urls.is_empty() && urls != old.urls(world, &process.config) {
+            let urls = self.directory.urls_for_players(world, &process.config);
+            if !urls.is_empty() && urls != old.urls_for_players(world, &process.config) {
                 self.tell_players(world, urls);
             }
         }

@@ -27,6 +27,7 @@ impl Issuer for Studio {
                 .into(),
             claims: Vec::new(),
             worlds: vec!["*".into()],
+            has_default_worlds: true,
         })
     }
 }

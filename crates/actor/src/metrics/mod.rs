@@ -11,6 +11,7 @@ mod outside;
 mod whereabouts;
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::sync::{Arc, Mutex, Weak};
 
 use reprise_archive::Timeline;
@@ -123,35 +124,50 @@ impl Metrics {
     /// Fails unless every copy that this node should have is serving, and has any seat that is meant for it.
     /// Until then it is not safe to stop another node. Worlds that are being made or deleted do not count.
     pub fn check_ready(&self, config: &Config, now: Moment) -> Result<(), Error> {
+        let first = self.unready_worlds(config, now)?.next();
+        first.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Each world that keeps this node from being ready, and why.
+    pub fn unready_worlds(
+        &self,
+        config: &Config,
+        now: Moment,
+    ) -> Result<impl Iterator<Item = (WorldId, Error)> + use<>, Error> {
         let (directory, copies) = (self.directory().ok_or_else(starting)?, self.copies());
-        let here = directory::copies_on(directory.tables(), config.node);
+        let node = config.node;
         let last_started = lock(&self.creations).last_started(now);
-        let has_started = |&world: &WorldId| last_started.is_none_or(|last| world <= last);
-        let started = here.iter().map(|it| it.world).filter(has_started);
-        for world in started.chain([WorldId::DIRECTORY]) {
-            let copy = copies.get(&world).ok_or_else(starting)?;
+        let has_started = move |&world: &WorldId| last_started.is_none_or(|last| world <= last);
+        let here = directory::copies_on(directory.tables(), node).into_iter();
+        let started = here.map(|it| it.world).filter(has_started);
+
+        let listing = directory.clone();
+        let awaiting = iter::once_with(move || {
+            let world = directory::world_awaiting(listing.tables(), node).filter(has_started)?;
+            let message =
+                format!("world {world} is short of a seat, and has yet to be given one here");
+            Some((world, ErrorCode::Unavailable.because(message)))
+        });
+        let check = move |world| {
+            let Some(copy) = copies.get(&world) else {
+                return Some((world, starting()));
+            };
             let placement = || directory::placement(directory.tables(), world);
             let message = match copy.refusal() {
-                Some(reason) if reason == crate::ENDED => continue,
+                Some(reason) if reason == crate::ENDED => return None,
                 Some(reason) => format!("world {world} is not served here: {reason}"),
-                None if !copy.votes()
-                    && placement().is_some_and(|it| it.goal.contains(&config.node)) =>
-                {
+                None if !copy.votes() && placement().is_some_and(|it| it.goal.contains(&node)) => {
                     format!("this node has yet to be given its seat in world {world}")
                 }
                 None if copy.is_unchecked() => {
                     format!("this node has yet to check its copy of sleeping world {world}")
                 }
-                None => continue,
+                None => return None,
             };
-            return Err(ErrorCode::Unavailable.because(message));
-        }
-        match directory::world_awaiting(directory.tables(), config.node).filter(has_started) {
-            Some(world) => Err(ErrorCode::Unavailable.because(format!(
-                "world {world} is short of a seat, and has yet to be given one here"
-            ))),
-            None => Ok(()),
-        }
+            Some((world, ErrorCode::Unavailable.because(message)))
+        };
+        let held = started.chain([WorldId::DIRECTORY]).filter_map(check);
+        Ok(held.chain(awaiting.flatten()))
     }
 
     /// Whether any copy but the directory's is serving.

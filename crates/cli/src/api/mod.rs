@@ -509,11 +509,11 @@ impl Cluster {
         !answer.is_err_and(|it| matches!(it.status, 503 | 504))
     }
 
-    /// Whether a node says that it has caught up. It is shown no token.
-    pub(crate) fn is_ready(&self, url: &str) -> bool {
-        let probe = (http::Request::get(uri_of(url, "ready")), &[][..]);
+    /// What the node at a URL answers to a probe, if that succeeds. It is shown no token.
+    pub(crate) fn ask_probe(&self, url: &str, name: &str) -> Option<Value> {
+        let probe = (http::Request::get(uri_of(url, name)), &[][..]);
         let way = (self.authority.as_deref(), None);
-        exchange(url, way, probe, LOST_TIMEOUT, || false).is_ok()
+        exchange(url, way, probe, LOST_TIMEOUT, || false).ok()
     }
 
     /// Asks one node, once, and follows no redirect.

@@ -42,7 +42,7 @@ pub(super) struct Security {
     #[arg(long, value_name = "NAME", requires = "issuer", value_parser = NonEmptyStringValueParser::new())]
     worlds_claim: Option<String>,
     /// The worlds of a token that lacks that claim. A name that ends in `*` stands for all that begin as it
-    /// does [default: all, unless --worlds-claim is given or another claim seems to name worlds]
+    /// does. None of these opens a closed world [default: all, unless --worlds-claim is given or another claim seems to name worlds]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "issuer")]
     default_worlds: Option<Vec<String>>,
     /// The issuer's keys, as a JWKS. With several issuers, write `ISSUER=FILE` [default: found by OpenID Connect discovery]

@@ -52,7 +52,11 @@ fn clients_at_risk(plan: &Plan) -> Result<u64> {
         return Ok(all);
     }
 
-    let urls = list(&status["urls"]);
+    let listed = plan.target.send(Request::get("copies")).unwrap_or_default();
+    let serving = list(&listed["copies"])
+        .iter()
+        .filter(|it| it["ready"] == true);
+    let urls = Vec::from_iter(serving.map(|it| &it["url"]));
     let counts: BTreeMap<_, _> = thread::scope(|scope| {
         let asked = Vec::from_iter(
             urls.iter()

@@ -120,3 +120,5 @@ mod views;
 mod visibility;
 mod warehouses;
 mod writes;
+#[cfg(debug_assertions)]
+mod zones;

@@ -137,7 +137,11 @@ impl Plan {
         // A voter that is back for a seat which it had lost has its copy already, and needs no order.
         for placement in placements.iter().filter(|it| !it.is_settled()) {
             let cargo = planner.cargo(placement);
-            (placement.joiners()).for_each(|joiner| planner.budget.spend(cargo, joiner));
+            for joiner in placement.joiners() {
+                if planner.is_fetching(placement.world, joiner) {
+                    planner.budget.spend(cargo, joiner);
+                }
+            }
         }
         let is_asleep = |it: &&Placement| it.is_settled() && survey.asleep.contains(&it.world);
         for placement in placements.iter().filter(is_asleep) {
@@ -237,6 +241,14 @@ impl Planner<'_> {
         is_known && !is_unfit && !self.is_out_of_touch(node)
     }
 
+    /// Whether a joiner's move will end by itself. Any other ends only by a repair, so it must take none of the
+    /// budget that the repair needs.
+    fn is_fetching(&self, world: WorldId, joiner: NodeId) -> bool {
+        self.placer.nodes.contains_key(&joiner)
+            && self.is_fit(joiner)
+            && self.headway(world, joiner) != Some(Headway::Stuck)
+    }
+
     /// Whether players may be waiting for a world. They wait for the directory and for templates too.
     fn is_played(&self, world: WorldId) -> bool {
         world == WorldId::DIRECTORY
@@ -265,10 +277,10 @@ impl Planner<'_> {
         self.plan.orders.len() >= ORDERS_PER_PLAN || self.waiting >= WAITING_MOVES_PER_PLAN
     }
 
-    /// Orders a move, unless it must wait for others to end. Returns whether it has.
+    /// Orders a move, unless it must wait for others to end. Returns whether it has. To call one off sends nothing.
     fn order(&mut self, placement: &Placement, from: Option<NodeId>, to: NodeId) -> bool {
-        let cargo = self.cargo(placement);
-        if !self.budget.has_room(cargo, to) {
+        let is_seated = placement.seating.voters.contains(&to);
+        if !is_seated && !self.budget.has_room(self.cargo(placement), to) {
             self.waiting += 1;
             return false;
         }
@@ -280,7 +292,9 @@ impl Planner<'_> {
     fn give_order(&mut self, placement: &Placement, steps: &[(Option<NodeId>, NodeId)]) {
         let (cargo, mut placement) = (self.cargo(placement), placement.clone());
         for &(from, to) in steps {
-            self.budget.spend(cargo, to);
+            if !placement.seating.voters.contains(&to) {
+                self.budget.spend(cargo, to);
+            }
             if self.is_played_game(placement.world) {
                 self.among_played.reassign(&mut placement.clone(), from, to);
             }

@@ -77,6 +77,19 @@ impl SystemInputs {
         Upgrade::advance(&mut self.upgrade, progress, (group, intake), context);
     }
 
+    /// `takes_calls` says whether this copy's own gateways would let a retry through.
+    pub(crate) fn age_receipts(
+        &mut self,
+        takes_calls: bool,
+        group: &Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        if delivery.is_running() && group.primary().is_some() {
+            (self.ticker).age_receipts(takes_calls, delivery.progress(), group, context);
+        }
+    }
+
     pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {
         if let Some(ticks) = &mut self.ticks {
             ticks.on_executed(progress, now);

@@ -558,7 +558,9 @@ impl WorldCopy {
         let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
             && !is_straggling
-            && !self.would_hold_up_messages(context);
+            && !self.would_hold_up_messages(context)
+            // Another voter's calendar has settled, so it can log what this copy could not.
+            && !(context.awaits_clocks() && context.calendars().is_alone);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = context
             .other_voters()
@@ -600,6 +602,8 @@ impl WorldCopy {
                 &mut self.intake,
                 context,
             );
+            let takes_calls = self.service.takes_calls();
+            (self.system_inputs).age_receipts(takes_calls, group, &self.delivery, context);
             (self.system_inputs).propose(group, &self.delivery, &mut self.intake, context);
             if group.primary().is_some()
                 && let Some(doubt) = (self.state_manager.retraction).advance(

@@ -264,6 +264,12 @@ impl Service {
         self.takes_clients() && (self.status.as_ref()).is_some_and(|status| !status.is_asleep)
     }
 
+    /// Whether its gateways would pass a call on to the log.
+    pub(super) fn takes_calls(&self) -> bool {
+        let status = self.status.as_ref();
+        status.is_some_and(|it| it.refusal.is_none() && !it.is_asleep && !it.is_out_of_room)
+    }
+
     pub(super) fn serves_local_reads(&self) -> bool {
         (self.status.as_ref()).is_some_and(|status| status.serves_local_reads)
     }

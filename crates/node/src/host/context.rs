@@ -121,9 +121,14 @@ impl<'a> Context<'a> {
         let calendars = Calendars::of(own, self.other_voters().filter_map(&read));
         // A world that has only two voters has no third to wait for.
         let is_final = !calendars.is_tied() || self.other_voters().all(|it| read(it).is_some());
+        let has_waited = self.host.calendar.disagreement.has_lasted();
+        // Calendars that wait for an operator will have no say soon. They would not hold this one back if they had.
+        let stands_alone = calendars.is_alone && has_waited && !self.may_a_calendar_settle_soon();
         Calendars {
             is_majority: self.reaches_majority(),
-            has_waited: self.host.calendar.disagreement.has_lasted(),
+            has_waited,
+            is_alone: calendars.is_alone && !stands_alone,
+            is_settled: calendars.is_settled || stands_alone,
             upper_median: if is_final {
                 calendars.median
             } else {
@@ -131,6 +136,11 @@ impl<'a> Context<'a> {
             },
             ..calendars
         }
+    }
+
+    fn may_a_calendar_settle_soon(&self) -> bool {
+        let mut nodes = self.other_voters().chain([self.config().node]);
+        nodes.any(|it| self.host.may_settle_soon(it, self.clocks))
     }
 
     /// Whether the world can log nothing until an operator has confirmed an outage, or set the clocks.

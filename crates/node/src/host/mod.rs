@@ -42,7 +42,7 @@ use crate::host::deletions::Deletions;
 use crate::host::disk_health::DiskHealth;
 use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::peers::Peers;
-use crate::peers::calendar::VettedCalendar;
+use crate::peers::calendar::{SETTLING_TIME, VettedCalendar};
 use crate::peers::reports::Memory;
 
 /// The node's own state. Copies see it through a [`HostView`](requests::HostView), and so cannot change it.
@@ -154,6 +154,16 @@ impl Host {
 
     pub(crate) fn is_able_to_lead(&self) -> bool {
         !self.is_leaving && !self.fullness.is_on_ballast && !self.disk.is_stalled()
+    }
+
+    /// Whether a node within reach has a calendar that has not settled, and may be too new to have done so.
+    pub(crate) fn may_settle_soon(&self, node: NodeId, now: Now) -> bool {
+        let reading = match node == self.process.config.node {
+            true => Some(self.calendar.read(now)),
+            false => self.peers.vetted_calendar(node, now.steady),
+        };
+        reading.is_some_and(|it| !it.is_settled)
+            && now.steady.since(self.peers.up_since(node)) < SETTLING_TIME * 2
     }
 
     pub(crate) fn is_disk_full(&self, node: NodeId) -> bool {

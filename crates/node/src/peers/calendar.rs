@@ -23,7 +23,7 @@ pub(crate) const MAX_STEP: Duration = Duration::from_secs(60);
 const STEP_WINDOW: Duration = Duration::from_secs(3600);
 /// A calendar that is wrong as its process starts does no harm if it is put right within this time.
 /// It is less than a request waits, so a write that comes as a cluster starts is late, and does not fail.
-const SETTLING_TIME: Duration = Duration::from_secs(4);
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 /// One slow calendar holds a step back for this long at most.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(60);

@@ -103,8 +103,8 @@ pub struct Replicator {
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     spool_sender: spool_sender::SpoolSender,
-    /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
-    settled_peers: Option<usize>,
+    /// As of the last poll, if this node's outage was unconfirmed.
+    outage: Option<calendar::Outage>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that join the queue at the next poll.
@@ -272,7 +272,7 @@ impl Replicator {
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             spool_sender: Default::default(),
-            settled_peers: None,
+            outage: None,
             readers: BTreeMap::new(),
             host: Host::new(process, peers, now),
             shard,

@@ -19,13 +19,18 @@ pub(crate) struct ReceiptAges {
     seen: LogIndex,
     /// Each time that the world has had, and when an input was last committed at it.
     commits: BTreeMap<Timestamp, Moment>,
-    has_expired_any: bool,
+    expired_through: Option<Timestamp>,
 }
 
 impl ReceiptAges {
     /// Whether a receipt may have been dropped.
     pub(crate) fn has_expired_any(&self) -> bool {
-        self.has_expired_any
+        self.expired_through.is_some()
+    }
+
+    /// The latest time of an input whose receipt may have been dropped.
+    pub(crate) fn expired_through(&self) -> Option<Timestamp> {
+        self.expired_through
     }
 
     /// Takes committed entries, of which some may have been seen before.
@@ -57,11 +62,11 @@ impl ReceiptAges {
 
     fn judge(&mut self, cutoff: Timestamp, lifetime: Duration, now: Moment) -> Checked {
         let youngest = self.commits.range(..=cutoff - RECEIPT_LIFETIME).next_back();
-        let Some(age) = youngest.map(|(_, at)| now.since(*at)) else {
+        let Some((time, age)) = youngest.map(|(&time, &at)| (time, now.since(at))) else {
             return Ok(());
         };
         probe::reached("sim: receipts have lived out their lifetime");
-        self.has_expired_any = true;
+        self.expired_through = self.expired_through.max(Some(time));
         // A steady clock may run a twentieth fast.
         require!(
             Promise::RunOnce,

@@ -1,5 +1,6 @@
 //! Where the directory and the fleet controller's plans put worlds, in a fleet whose moves take no time.
 
+mod budget;
 mod cells;
 
 use std::collections::BTreeSet;

@@ -38,6 +38,30 @@ fn no_node_sends_the_holder_of_an_issued_token_to_it() {
     assert!(!is_offered(issued.as_str()));
 }
 
+#[test]
+fn nor_does_the_answer_about_a_match_or_a_status() {
+    let stage = Stage::with("mischief");
+    let reader = confined(&stage);
+    stage.order("world template mischief --guests --per-player 1 --expire-after 600");
+    stage.order("world match mischief one");
+    stage.order("copy add d --world mischief--one");
+    let guest = ask(&stage, 0, "", "POST guest", "").body["token"].take();
+    let is_offered = |token: &str, request| {
+        let urls = ask(&stage, 0, token, request, "").body["urls"].take();
+        urls.as_array().unwrap().iter().any(|it| it == reader.url())
+    };
+    let [the_match, status] = [
+        "PUT worlds/mischief/matches/one",
+        "GET worlds/mischief--one/status",
+    ];
+
+    wait_until("guests to be told of it", || {
+        is_offered(guest.as_str().unwrap(), the_match)
+    });
+    assert!(!is_offered(&stage.token, the_match));
+    assert!(!is_offered(&stage.token, status));
+}
+
 /// KN-24.
 #[test]
 #[should_panic = "a token that the reader was shown opens a world that it does not hold"]

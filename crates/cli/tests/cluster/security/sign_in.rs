@@ -269,6 +269,32 @@ fn a_closed_world_is_opened_by_a_token_that_names_it_in_full_and_by_no_pattern()
 }
 
 #[test]
+fn the_nodes_default_worlds_open_no_closed_world_and_make_no_match_of_one() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.node(&["staging"], &["--default-worlds=staging,staging--one"]);
+    stage.order("world template staging --per-player 1");
+    let named = key.sign(&studio.url, json!({"worlds": "staging,staging--one"}));
+    let unnamed = key.sign(&studio.url, json!({}));
+    let pass_for = |token| sign_in(&stage, 0, token).token;
+    let tokens = [pass_for(&unnamed), unnamed.clone(), pass_for(&named)];
+
+    stage.order("world close staging");
+
+    for request in [
+        "GET worlds/staging/schema",
+        "PUT worlds/staging/matches/one",
+    ] {
+        let statuses = tokens.each_ref().map(|it| ask(&stage, 0, it, request, ""));
+        assert_eq!(statuses.map(|it| it.status), [403, 403, 200], "{request}");
+    }
+    for (token, world) in tokens[..2].iter().zip(["staging", "staging--one"]) {
+        let error = refusal(&stage.guest_at(0).token(token), world);
+        assert_eq!(error.code, ErrorCode::Forbidden);
+    }
+}
+
+#[test]
 fn a_node_whose_calendar_is_wrong_issues_and_judges_passes_by_the_others() {
     let key = Key::new("key", Algorithm::ES256);
     let studio = Studio::open(&key);

@@ -14,7 +14,7 @@ use reprise_types::input::{Batch, Input};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
-use self::receipts::ReceiptAges;
+use self::receipts::{ReceiptAges, Standing};
 use super::delivery::Delivery;
 use crate::host::context::Context;
 
@@ -48,18 +48,28 @@ impl Ticker {
         } else {
             context.world_clock().raise(progress.time.get(), now);
         }
+    }
 
-        if progress.next_expiry.is_some() && context.has_come(self.ages.next_sample_at()) {
-            let may_serve = context.reaches_majority() && !progress.checks.is_disputed;
-            let lifetime = context.tuning().receipt_lifetime;
-            (self.ages).sample(
-                progress,
-                may_serve.then_some(group.last_index()),
-                lifetime,
-                now,
-            );
-            context.has_come(self.ages.next_sample_at());
+    /// Counts the time since the last sample as service, if a retry could be answered now.
+    pub(crate) fn age_receipts(
+        &mut self,
+        takes_calls: bool,
+        progress: &Progress,
+        group: &Group,
+        context: &mut Context<'_>,
+    ) {
+        if progress.next_expiry.is_none() || !context.has_come(self.ages.next_sample_at()) {
+            return;
         }
+        let may_serve = takes_calls && context.reaches_majority() && !progress.checks.is_disputed;
+        let standing = match group.is_primary() {
+            _ if !may_serve => Standing::Refusing,
+            true => Standing::Primary(group.last_index()),
+            false => Standing::Replica,
+        };
+        let lifetime = context.tuning().receipt_lifetime;
+        (self.ages).sample(progress, standing, lifetime, context.now());
+        context.has_come(self.ages.next_sample_at());
     }
 
     /// The mark of service that the primary should log, if one is due.

@@ -6,6 +6,8 @@
 //! time. A receipt that is older than a lifetime's worth of such samples may go. An outage, a pause or
 //! a step of the clock adds at most one sample, however long it is.
 //!
+//! Only a primary knows that it would log a call. A replica needs proof, which is that the world has run an input.
+//!
 //! Samples are kept in memory. A process that has just started has none, and might never live to have
 //! enough. So until it has, a primary logs a mark after every few, and the world adds those up.
 
@@ -15,9 +17,19 @@ use std::time::Duration;
 use reprise_actor::Progress;
 use reprise_types::input::{Input, MARKS_PER_LIFETIME};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Features, LogIndex, Moment, Timestamp};
+use reprise_types::{Features, LogIndex, Moment, Position, Timestamp};
 
 const SAMPLES_PER_LIFETIME: u32 = 120;
+
+/// What a copy would do with a call.
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Refusing,
+    /// It would forward the call, to a primary that may be logging none.
+    Replica,
+    /// It would log the call after this entry.
+    Primary(LogIndex),
+}
 
 #[derive(Default)]
 pub(super) struct ReceiptAges {
@@ -27,7 +39,7 @@ pub(super) struct ReceiptAges {
     aged: Option<Timestamp>,
     next_sample_at: Moment,
     /// How far the executor had come at the last attempt.
-    executed: LogIndex,
+    executed: (LogIndex, Position),
     /// The world's marks at the last sample, and the samples since it came to have that many.
     marks: u64,
     samples_since_mark: u32,
@@ -38,19 +50,23 @@ impl ReceiptAges {
         self.next_sample_at
     }
 
-    /// `last` is the log's last entry, if the world has a quorum and nothing else keeps it from serving.
     pub(super) fn sample(
         &mut self,
         progress: &Progress,
-        last: Option<LogIndex>,
+        standing: Standing,
         lifetime: Duration,
         now: Moment,
     ) {
         self.next_sample_at = now + lifetime / SAMPLES_PER_LIFETIME;
-        let before = std::mem::replace(&mut self.executed, progress.index);
-        // A world whose disks or executor have stalled has a primary, and answers no one.
-        let is_stuck = |last| progress.index < last && progress.index == before;
-        if last.is_none_or(is_stuck) {
+        let executed = (progress.index, progress.position);
+        let (index, position) = std::mem::replace(&mut self.executed, executed);
+        let is_serving = match standing {
+            Standing::Refusing => false,
+            Standing::Replica => progress.position > position,
+            // A world whose disks or executor have stalled has a primary, and answers no one.
+            Standing::Primary(last) => progress.index >= last || progress.index != index,
+        };
+        if !is_serving {
             return;
         }
         if std::mem::replace(&mut self.marks, progress.service_marks) != self.marks {
@@ -112,10 +128,10 @@ mod tests {
             Self { ages, progress }
         }
 
-        fn sample(&mut self, times: u32, last: Option<LogIndex>) {
+        fn sample(&mut self, times: u32, standing: Standing) {
             for _ in 0..times {
                 let now = self.ages.next_sample_at();
-                (self.ages).sample(&self.progress, last, RECEIPT_LIFETIME, now);
+                (self.ages).sample(&self.progress, standing, RECEIPT_LIFETIME, now);
             }
         }
 
@@ -124,7 +140,7 @@ mod tests {
             for _ in 0..times {
                 self.progress.index.0 += 1;
                 self.progress.time = Guarded::new(self.progress.time.get() + step);
-                self.sample(1, Some(LogIndex(u64::MAX)));
+                self.sample(1, Standing::Primary(LogIndex(u64::MAX)));
             }
         }
 
@@ -146,10 +162,10 @@ mod tests {
 
     #[test]
     fn a_receipt_does_not_age_without_a_quorum_or_while_the_log_is_stuck() {
-        for last in [None, Some(LogIndex(u64::MAX))] {
+        for standing in [Standing::Refusing, Standing::Primary(LogIndex(u64::MAX))] {
             let mut copy = Copy::new();
             copy.serve(60, INTERVAL);
-            copy.sample(1000, last);
+            copy.sample(1000, standing);
             copy.serve(60, INTERVAL);
             assert!(!copy.is_expired());
             copy.serve(1, INTERVAL);
@@ -158,14 +174,26 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_counts_only_the_time_in_which_inputs_run() {
+        let mut copy = Copy::new();
+        copy.progress.time = Guarded::new(START + INTERVAL);
+        for inputs in 1..=121 {
+            assert!(!copy.is_expired());
+            copy.progress.position = Position(inputs);
+            copy.sample(100, Standing::Replica);
+        }
+        assert!(copy.is_expired());
+    }
+
+    #[test]
     fn an_idle_world_drops_its_last_receipt_with_one_more_tick() {
         let mut copy = Copy::new();
-        copy.sample(121, Some(LogIndex(0)));
+        copy.sample(121, Standing::Primary(LogIndex(0)));
         assert!(!copy.is_expired() && copy.ages.want_tick(&copy.progress));
 
         copy.serve(1, RECEIPT_LIFETIME);
         assert!(!copy.ages.want_tick(&copy.progress));
-        copy.sample(120, Some(LogIndex(1)));
+        copy.sample(120, Standing::Primary(LogIndex(1)));
         assert!(copy.is_expired());
     }
 }

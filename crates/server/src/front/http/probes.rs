@@ -22,6 +22,8 @@ pub(super) enum Probe {
     Alive,
     /// Whether it serves every copy that it should.
     Ready,
+    /// The worlds in which it does not.
+    Unready,
     Metrics,
 }
 
@@ -30,6 +32,7 @@ impl Probe {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/v1/alive") => Some(Self::Alive),
             (&Method::GET, "/v1/ready") => Some(Self::Ready),
+            (&Method::GET, "/v1/unready") => Some(Self::Unready),
             (&Method::GET, "/metrics" | "/v1/metrics") => Some(Self::Metrics),
             _ => None,
         }
@@ -55,6 +58,16 @@ impl Front {
                 self.gauges
                     .actors
                     .check_ready(&self.config, clock::now().steady)?;
+            }
+            Probe::Unready => {
+                self.health(visit).await?;
+                let unready =
+                    (self.gauges.actors).unready_worlds(&self.config, clock::now().steady)?;
+                let worlds = Vec::from_iter(unready.map(|it| it.0));
+                return Ok(respond(
+                    200,
+                    &json!({"node": self.config.name, "worlds": worlds}),
+                ));
             }
         }
         Ok(respond(200, &json!({"node": self.config.name})))

@@ -132,6 +132,7 @@ impl Issuer for JwtIssuer {
             subject: subject.ok_or_else(no_subject)?.to_owned(),
             claims: shown_claims(&claims, &self.expected.shown),
             worlds: self.expected.worlds.read(&claims)?,
+            has_default_worlds: self.expected.worlds.is_missing_from(&claims),
         })
     }
 }

@@ -22,8 +22,7 @@ pub struct WorldsClaim {
 impl WorldsClaim {
     /// The names and patterns of the worlds that a token with these claims opens.
     pub(super) fn read(&self, claims: &Json) -> Result<Vec<String>, Error> {
-        let name = self.name.as_deref().unwrap_or(USUAL_NAME);
-        let found = claims.get(name).or_else(|| claims.pointer(name));
+        let (name, found) = self.find(claims);
         if let Some(value) = found.filter(|it| !it.is_null()) {
             let problem = || format!("the token's `{name}` must be a string or a list of strings");
             return patterns(value).ok_or_else(|| refuse(problem()));
@@ -44,6 +43,17 @@ impl WorldsClaim {
                  for, give it to the nodes as --worlds-claim, and if not, give them --default-worlds '*'"
             ))),
         }
+    }
+
+    /// Whether a token names no worlds itself.
+    pub(super) fn is_missing_from(&self, claims: &Json) -> bool {
+        self.find(claims).1.is_none_or(Json::is_null)
+    }
+
+    /// The claim's name, and its value.
+    fn find<'a>(&self, claims: &'a Json) -> (&str, Option<&'a Json>) {
+        let name = self.name.as_deref().unwrap_or(USUAL_NAME);
+        (name, claims.get(name).or_else(|| claims.pointer(name)))
     }
 }
 
