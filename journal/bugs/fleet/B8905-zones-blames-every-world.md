@@ -1,6 +1,6 @@
 # B8905. `reprise node zones` named hundreds of worlds when one copy was catching up, and overlooked the directory's moves
 
-**Found by** the outside test of a launch night at 2f4e801e. The second fault, K8-28, was [admitted](../../decisions/operating-many-worlds.md) when the command was written.
+**Found by** the outside test of a launch night at 2f4e801e. The second fault, K8-28, was found by reading.
 
 **How it showed.** One world got a read copy, and the command said that a zone's restart would stop 16 others. While the balancer moved 48 of 600 worlds, it said up to 481.
 
