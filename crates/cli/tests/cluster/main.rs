@@ -124,3 +124,5 @@ mod views;
 mod visibility;
 mod warehouses;
 mod writes;
+#[cfg(debug_assertions)]
+mod zones;
