@@ -45,7 +45,8 @@ fn two_checkouts_that_share_cargos_build_folder_each_get_their_own_module() {
 
     let [first, second] = checkouts.each_ref().map(|it| build_module(it).unwrap());
 
-    assert!(first != second);
+    assert!(String::from_utf8_lossy(&first).contains("digits"));
+    assert!(String::from_utf8_lossy(&second).contains("length"));
 }
 
 #[test]
