@@ -296,6 +296,7 @@ fn a_sample_that_is_too_large_for_its_round_is_stopped_and_the_next_is_taken() {
         payers: vec![viewer.into()],
         last: None,
         wants_whole: true,
+        check: None,
     };
 
     for (most_rows, is_taken) in [(100, false), (1000, true)] {
