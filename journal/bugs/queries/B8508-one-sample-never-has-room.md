@@ -6,7 +6,7 @@
 
 **Cause.** A round's samples share an outbox, those that did not fit were dropped, and the next round had the same order.
 
-**Fix.** Within a round, the series that have been missed most go first. Rounds may also come one after another in a fixed order, so the query that has waited longest may overfill the outbox by its one sample.
+**Fix.** Within a round, the series that have been missed most go first. Rounds may also come one after another in a fixed order, so the query that has waited longest may overfill the outbox by its one sample. Each of the eight now gets 15 or 30.
 
 Two faults beside it went too. A sample was written like an answer, past the pong of a reader who was behind, so samples piled up in the socket and took the view's changes along unmerged.
 It now waits as changes do, and an outbox has at most one of each query. Samples also have room of their own, and so keep out no answer to a one-off query.
