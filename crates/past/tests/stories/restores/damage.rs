@@ -55,10 +55,7 @@ fn one_request_that_fails_gives_up_no_world_even_if_a_loss_is_accepted() {
 
         let refusal = fleet.plan_from(&recordings, request()).unwrap_err();
 
-        assert!(
-            refusal.to_string().contains("cannot read the archive"),
-            "{refusal}"
-        );
+        assert!(refusal.to_string().contains("did not answer"), "{refusal}");
         fleet.restore(request());
         fleet.restore(all(End));
         fleet.assert_each_crate_is_in_one_place();
