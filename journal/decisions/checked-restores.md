@@ -43,5 +43,6 @@ or loses a match's terms. Each of those decisions is made in one place too: `ter
 ## What it costs
 
 - The command needs twice a world's memory, for each of its `--jobs`.
+- The time that the trial takes has not been measured. It sends nothing and logs nothing, so it should be well below that of the real filling.
 - States beyond the 1 GiB that it keeps are replayed three times, and not twice.
 - `--replace` needs nodes of this release. Other forms go on with a note that room and limits were not checked.

@@ -41,7 +41,7 @@ pub(super) struct Decision {
     pub origins: Vec<Origin>,
     /// The cluster before the plan.
     pub site: Site,
-    /// Those of the names that the plan takes.
+    /// Those of the names and the lines that the plan takes, by name.
     pub holders: BTreeMap<String, Holder>,
     /// Whether the worlds go closed to a cluster that has had nothing to do with theirs.
     pub is_staging: bool,

@@ -48,13 +48,13 @@ pub(crate) struct Restore {
     /// Restore every world that the cluster had at that point, but for those that are live. Run it again to resume
     #[arg(long, conflicts_with_all = ["name", "data"])]
     pub(super) all: bool,
-    /// Leave these worlds for later, separated by commas
+    /// Leave these worlds for later, separated by commas. To give up a damaged one, add --accept-loss
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = path_step, requires = "all")]
     pub(super) except: Vec<String>,
     /// The cluster to restore from, if several have used the archive. The command lists them when it cannot tell
     #[arg(long = "cluster", id = "source_cluster", value_name = "ID", value_parser = founding_id, conflicts_with = "data")]
     pub(super) source_cluster: Option<FoundingId>,
-    /// How many worlds to restore at once. Each is held in this machine's memory
+    /// How many worlds to restore at once. Each is held twice in this machine's memory
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     pub(super) jobs: u8,
     /// Restore these worlds too, under their own names, so that no message between them is lost or doubled
@@ -75,7 +75,7 @@ pub(crate) struct Restore {
     /// revision 7 have such deletions
     #[arg(long)]
     pub(super) assume_deleted: bool,
-    /// Go ahead even if a world that is not restored keeps its side of messages that this undoes
+    /// Go ahead even if messages between worlds may be lost or doubled, or a world that cannot be restored is given up
     #[arg(long)]
     pub(super) accept_loss: bool,
     /// Replay it and make every check, as if the live worlds that it names had been deleted, but change nothing

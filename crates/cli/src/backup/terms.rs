@@ -1,7 +1,8 @@
 //! Who may enter a restored world, and on what terms it makes matches. Every form of restore decides that here.
 //!
 //! An earlier time undoes play, and not what the operator has decided since. So a new world is closed if the one that it
-//! comes from is, or the last that had its name. If that one is of its own line, its terms and its quota stand too.
+//! comes from is, the one that it replaces, or the last that had its name. The terms of a later world of its own line
+//! stand too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,15 +30,23 @@ pub(super) struct Holder {
     pub read_copies: Vec<String>,
 }
 
-/// The last world that had a name.
-struct Namesake {
+/// A world that has come after the restored state, under the same name or in the same line.
+struct Later {
     settings: WorldSettings,
-    /// Whether the new world goes on from it, or from one of its forebears.
     is_of_the_line: bool,
 }
 
+impl Later {
+    fn new(settings: WorldSettings, is_of_the_line: bool) -> Self {
+        Self {
+            settings,
+            is_of_the_line,
+        }
+    }
+}
+
 /// Gives their terms to the worlds of a plan, and to the names that its record leaves pending. Returns the holders of
-/// the names that it takes.
+/// the names and the lines that it takes, by name.
 pub(super) fn settle(
     flags: &Restore,
     site: &Site,
@@ -59,30 +68,34 @@ pub(super) fn settle(
     worlds.extend(planned.map(|it| (it.name.clone(), (it.from.clone(), it.settings.clone()))));
 
     let ledger = site.ledger.as_ref();
+    let by_line = BTreeMap::from_iter(holders.values().map(|it| (it.line, it)));
     let decided = side_by_side(worlds, flags.jobs, |(name, (from, own))| {
+        let holder = holders.get(&name);
+        if let Some(pending) = holder.filter(|_| plan.record.is_none()) {
+            return Ok((name, decide(flags, pending.settings.clone(), [])));
+        }
         let line = || line_of(ledger, facts, &from);
-        let (own, namesake) = match holders.get(&name) {
-            Some(pending) if plan.record.is_none() => (pending.settings.clone(), None),
-            Some(holder) => {
-                let (settings, is_of_the_line) = (holder.settings.clone(), holder.line == line()?);
-                (
-                    own,
-                    Some(Namesake {
-                        settings,
-                        is_of_the_line,
-                    }),
-                )
-            }
-            // A directory at its end has the last word on each of its worlds.
-            None if flags.all && !flags.chooses_state() => (own, None),
-            None => {
-                let is_of_the_line =
-                    |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
-                let namesake = archived_namesake(flags, (&name, &from, &own), is_of_the_line)?;
-                (own, namesake)
-            }
-        };
-        Ok((name, decide(flags, own, namesake)))
+        let of_line = (!holders.is_empty()).then(line).transpose()?;
+        let of_line = of_line.and_then(|it| by_line.get(&it));
+        let mut later = Vec::from_iter(holder.map(|it| Later::new(it.settings.clone(), false)));
+        if let Some(Holder { settings, .. }) = of_line {
+            // A quota goes by name, and a name that is held has its own.
+            let (quota_bytes, settings) = (None, settings.clone());
+            later.push(Later::new(
+                WorldSettings {
+                    quota_bytes,
+                    ..settings
+                },
+                true,
+            ));
+        } else if !flags.all || flags.chooses_state() {
+            // A directory at its end would have had the last word.
+            let is_of_the_line =
+                |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
+            let archived = archived_namesake(flags, (&name, &from, &own), is_of_the_line)?;
+            later.splice(..0, archived);
+        }
+        Ok((name, decide(flags, own, later)))
     })?;
 
     let decided = BTreeMap::from_iter(decided);
@@ -117,27 +130,23 @@ pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings>
             || own.testers.is_none()
             || is_live(&flags.named(new))?
         {
-            let is_of_the_line = false;
-            return Ok(decide(
-                flags,
-                own,
-                Some(Namesake {
-                    settings,
-                    is_of_the_line,
-                }),
-            ));
+            return Ok(decide(flags, own, [Later::new(settings, false)]));
         }
     }
     let namesake = archived_namesake(flags, (new, &origin.life, &own), |_| Ok(false))?;
     Ok(decide(flags, own, namesake))
 }
 
-/// `own` is what the life that it comes from had.
-fn decide(flags: &Restore, mut own: WorldSettings, namesake: Option<Namesake>) -> WorldSettings {
-    if let Some(Namesake {
+/// `own` is what the life that it comes from had. The last of the `later` worlds counts most.
+fn decide(
+    flags: &Restore,
+    mut own: WorldSettings,
+    later: impl IntoIterator<Item = Later>,
+) -> WorldSettings {
+    for Later {
         settings,
         is_of_the_line,
-    }) = namesake
+    } in later
     {
         own.testers = settings.testers.or(own.testers);
         if is_of_the_line {
@@ -152,9 +161,11 @@ fn decide(flags: &Restore, mut own: WorldSettings, namesake: Option<Namesake>) -
 }
 
 fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String, Holder>> {
-    let reserved = plan.record.iter().flat_map(|it| &it.pending);
+    let reserved = || plan.record.iter().flat_map(|it| &it.pending);
     let planned = plan.worlds.iter().map(|it| &it.name);
-    let names = BTreeSet::from_iter(planned.chain(reserved.map(|it| &it.name)));
+    let names = BTreeSet::from_iter(planned.chain(reserved().map(|it| &it.name)));
+    let lines = BTreeSet::from_iter(reserved().map(|it| it.line));
+    let is_taken = |name, line| names.contains(name) || lines.contains(line);
     let ask = |life: &Life| {
         let answer = flags.world_of(life).send(Request::get("copies"));
         Ok(unless_gone(answer.map_err(Into::into))?.map(|it| {
@@ -166,11 +177,12 @@ fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String,
             (life.name.clone(), holder)
         }))
     };
-    let listed = (site.replaced.iter().chain(&site.empty)).filter(|it| names.contains(&it.name));
+    let listed =
+        (site.replaced.iter().chain(&site.empty)).filter(|it| is_taken(&it.name, &it.line));
     let listed = side_by_side(listed, REQUESTS, ask)?.into_iter().flatten();
 
     let pending = site.ledger.iter().flat_map(|it| it.pending.values());
-    let pending = pending.filter(|it| names.contains(&it.name)).map(|it| {
+    let pending = pending.filter(|it| is_taken(&it.name, &it.line)).map(|it| {
         let holder = Holder {
             line: it.line,
             settings: it.terms.0.clone(),
@@ -187,7 +199,7 @@ fn archived_namesake(
     flags: &Restore,
     (name, from, own): (&str, &LifeId, &WorldSettings),
     is_of_the_line: impl Fn(&LifeId) -> Result<bool>,
-) -> Result<Option<Namesake>> {
+) -> Result<Option<Later>> {
     // A folder has said what its world had, and the archive may be what has failed.
     if flags.source.is_folder() && name == from.name {
         return Ok(None);
@@ -210,7 +222,7 @@ fn archived_namesake(
         };
         // A life that has only just begun may have yet to say what its terms are.
         let has_terms = last.settings_stamp()?.is_some();
-        anyhow::Ok(Some(Namesake {
+        anyhow::Ok(Some(Later {
             settings: last.settings()?,
             is_of_the_line: has_terms && is_of_the_line(&id_of(name, last))?,
         }))

@@ -435,3 +435,16 @@ fn a_restore_to_before_a_step_of_the_clocks_does_not_take_the_worlds_time_back()
 
     assert!(context(&stage)["1"].as_i64().unwrap() >= before);
 }
+
+#[test]
+fn a_world_that_has_been_renamed_and_closed_is_closed_under_its_old_name_too() {
+    let (stage, _folder, archive) = pair();
+    let time = now();
+    stage.order("world delete west --yes");
+    stage.order(&format!("restore --world west --as weald {archive}"));
+    stage.order("world close weald");
+
+    stage.order(&format!("restore --all --replace --at {time} {archive}"));
+
+    assert_eq!(stage.listed("west")["closed"], true);
+}
