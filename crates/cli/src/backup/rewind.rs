@@ -274,8 +274,7 @@ impl Rewind {
         if !is_live(&spare)? {
             let restore = || {
                 let spare = access.create(&spare, saved.bytes(), false)?;
-                saved.fill(&spare, AMPLE_QUOTA_BYTES, output)?;
-                saved.open(&spare, output)
+                saved.fill(&spare, AMPLE_QUOTA_BYTES, output)
             };
             restore().with_context(|| context(&spare))?;
         }
@@ -291,8 +290,7 @@ impl Rewind {
             // One that an earlier run opened takes no rows.
             let fill = || {
                 let trial = access.create(&trial, saved.bytes(), true)?;
-                saved.fill(&trial, AMPLE_QUOTA_BYTES, output)?;
-                saved.open(&trial, output)
+                saved.fill(&trial, AMPLE_QUOTA_BYTES, output)
             };
             if is_live(&trial)? {
                 saved.discard(&trial);
@@ -612,34 +610,20 @@ impl Saved {
     fn make(&self, name: &Target, output: Output) -> Result<Json> {
         let new = &directory::create(name, self.source()?, self.bytes(), true)?.0;
         settings::add_read_copies(new, &self.read_copies);
-        self.fill(new, UNCAPPED_QUOTA_BYTES, output)?;
-        self.open(new, output)
+        self.fill(new, UNCAPPED_QUOTA_BYTES, output)
     }
 
-    /// A world may be over its own quota, and all its rows must come back even so.
-    fn fill(&self, new: &Target, quota_bytes: u64, output: Output) -> Result<()> {
-        let (_, rest) = (self.steps.split_last()).context("the saved state is empty")?;
-        set_quota(new, Some(quota_bytes))?;
-        send(
-            rest.iter().cloned(),
-            rest.len() as u64,
-            new,
-            Duration::ZERO,
-            output,
-        )
-        .map(drop)
-    }
-
-    /// Returns the position that it opens at.
-    fn open(&self, new: &Target, output: Output) -> Result<Json> {
-        set_quota(new, self.quota_bytes)?;
-        send(
-            self.steps.last().cloned().into_iter(),
-            1,
-            new,
-            Duration::ZERO,
-            output,
-        )
+    /// A world may be over its own quota, and all its rows must come back even so. Returns the position that it opens at.
+    fn fill(&self, new: &Target, quota_bytes: u64, output: Output) -> Result<Json> {
+        let (last, rest) = (self.steps.split_last()).context("the saved state is empty")?;
+        let mut beginning = None;
+        let mut send_under = |quota_bytes, steps: &[Restoration]| {
+            set_quota(new, quota_bytes)?;
+            let (count, steps) = (steps.len() as u64, steps.iter().cloned());
+            send(steps, count, &mut beginning, new, Duration::ZERO, output)
+        };
+        send_under(Some(quota_bytes), rest)?;
+        send_under(self.quota_bytes, std::slice::from_ref(last))
     }
 
     fn report(&self, new: &Target, opened: &Json, output: Output) -> Result<()> {

@@ -9,7 +9,7 @@ use reprise_directory::CRAMMED;
 use reprise_past::State;
 use reprise_types::input::{Restoration, Succession};
 use reprise_types::settings::WorldSettings;
-use reprise_types::{Timestamp, wire};
+use reprise_types::{Position, Timestamp, wire};
 use reprise_world::limits::NO_ROOM;
 use serde_json::Value as Json;
 
@@ -105,7 +105,14 @@ pub(super) fn send_state(
         },
         step => step,
     });
-    send(steps, step_count(state), new, room_timeout, output)
+    send(
+        steps,
+        step_count(state),
+        &mut None,
+        new,
+        room_timeout,
+        output,
+    )
 }
 
 /// Asks again while the nodes have no room. They take a few seconds to free that of a world which has been deleted.
@@ -129,10 +136,12 @@ pub(super) fn awaiting_room<T>(
     }
 }
 
-/// The new world must have been created. Returns the position that it opens at.
+/// The new world must have been created. Returns the position that it opens at. `beginning` is where this run's first step
+/// ran, once it has.
 pub(super) fn send(
     steps: impl Iterator<Item = Restoration>,
     count: u64,
+    beginning: &mut Option<Position>,
     new: &Target,
     room_timeout: Duration,
     output: Output,
@@ -152,10 +161,9 @@ pub(super) fn send(
 
     thread::scope(|scope| {
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
-        let mut beginning = None;
         for mut step in steps {
             bar.inc(1);
-            if let Some(position) = beginning {
+            if let Some(position) = *beginning {
                 step.name_beginning(position);
             }
             // Rows may overtake each other, but no other step.
@@ -170,7 +178,7 @@ pub(super) fn send(
                 let begins = matches!(step, Restoration::Begin { .. });
                 answer = take(step)?;
                 if begins {
-                    beginning = answer["position"].as_u64().map(reprise_types::Position);
+                    *beginning = answer["position"].as_u64().map(Position);
                 }
             }
         }

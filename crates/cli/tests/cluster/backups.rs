@@ -129,7 +129,7 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
 }
 
 /// A cluster whose archive is away, and a position that has left every node's log since.
-fn with_spooled_write() -> (TempDir, Stage, u64) {
+pub(crate) fn with_spooled_write() -> (TempDir, Stage, u64) {
     let folder = TempDir::new().unwrap();
     let flags = [
         &flag(&folder),

@@ -95,3 +95,22 @@ fn a_folder_that_a_node_is_using_is_refused() {
     assert!(!is_sound);
     assert_says(report, "another process is using it");
 }
+
+#[test]
+fn damage_to_the_log_that_waits_for_the_archive_is_named() {
+    let (_folder, mut stage, _) = crate::backups::with_spooled_write();
+    let unsent = |stage: &Stage, node| {
+        let mut all = files(stage.data(node), "unsent-").into_iter();
+        all.find(|it| !it.to_string_lossy().contains("draft"))
+    };
+    let node = crate::rig::find("a spool", || {
+        stage.running().find(|it| unsent(&stage, *it).is_some())
+    });
+    stage.kill(node).unwrap();
+
+    flip_a_bit(&unsent(&stage, node).unwrap());
+
+    let (report, is_sound) = stage.verify(node);
+    assert!(!is_sound);
+    assert_says(report, "unsent-");
+}
