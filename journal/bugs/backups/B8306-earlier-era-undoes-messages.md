@@ -11,3 +11,6 @@
 **Cost.** It is refused even if the later era never traded.
 
 **Test.** `restore_checks::a_life_that_a_loss_has_ended_takes_no_worlds_place_unless_that_is_accepted`.
+
+**The same by another road.** Without `--life`, a position that the loss gave up was found in the earlier era too. So was any earlier time of a world that had lost every copy. `Recordings::plan` refuses a record for a position that a later era has leapt over, unless the loss is accepted.
+The story is `a_position_that_it_has_given_up_takes_no_worlds_place_unless_a_loss_is_accepted`.
