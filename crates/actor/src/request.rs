@@ -169,6 +169,9 @@ pub enum RecoveryRequest {
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
     /// go on without the writes that it may lack.
     AcceptLoss(WorldId, EntryId),
+    /// The archive has this entry of this world. The answer names the world if this node's copy lacks it, and has no
+    /// primary. That copy then waits for the entry, or for a loss to be accepted.
+    Archived(WorldId, EntryId),
     /// A survey has found that no one can run that copy's log. It is to keep only the part that can be run.
     CutBack(WorldId, EntryId),
     /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be

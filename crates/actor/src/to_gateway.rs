@@ -162,6 +162,8 @@ pub enum Done {
     /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
     Logs {
         since: Position,
+        /// Up to here some of the lines that were asked for have gone.
+        dropped: Option<Position>,
         position: Position,
         lines: Vec<LogLine>,
     },

@@ -181,8 +181,10 @@ pub struct Progress {
     pub bytes: u64,
     /// The memory that its module declares.
     pub declared_memory_bytes: u64,
-    /// How much of that calls have used, and so is taken until it is given back.
-    pub touched_memory_bytes: u64,
+    /// What it gives back if the node is short: as much of that as calls have used, and older lines of the module's log.
+    pub spare_memory_bytes: u64,
+    /// What it holds that neither its quota nor its weight counts: failed timers, and a large module with its constants.
+    pub unweighed_bytes: u64,
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,
@@ -292,6 +294,8 @@ pub enum Loss {
     Node(NodeId, Option<Vec<DiskId>>),
     /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
     Accepted(WorldId, EntryId),
+    /// The archive has this entry of this world, which must not go on without it until a loss is accepted.
+    Archived(WorldId, EntryId),
     /// This copy, if its log ends here and cannot be run, is to keep only the part that can.
     CutBack(WorldId, EntryId),
     /// Whether this world is to be fenced, so that it can be rewound.

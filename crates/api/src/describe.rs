@@ -2,11 +2,10 @@
 
 use reprise_actor::Role;
 use reprise_directory as directory;
-use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
-    Answer, Error, ErrorCode, Field, LogLine, Position, Reducer, Schema, Table, Type, WorldId,
-    WorldNonce, json,
+    Answer, Error, ErrorCode, Field, Position, Reducer, Schema, Table, Type, WorldId, WorldNonce,
+    json,
 };
 use reprise_world::edit::Counts;
 use reprise_world::{Hashes, QuotaUsage};
@@ -39,13 +38,6 @@ pub(crate) fn import(answered: &Answer) -> Result<Json, Error> {
         json["counts"] = json["value"].take();
     }
     Ok(json)
-}
-
-pub(crate) fn logs(since: Position, position: Position, lines: &[LogLine]) -> Json {
-    // If all that the copy keeps was asked for, then so may have been what it has let go.
-    let oldest_kept = lines.iter().nth_back(MAX_KEPT_LOG_LINES - 1);
-    let dropped = oldest_kept.map(|it| it.position);
-    json!({"since": since, "dropped": dropped, "position": position, "lines": lines})
 }
 
 pub(crate) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {

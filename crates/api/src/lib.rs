@@ -394,12 +394,13 @@ impl Api<'_> {
             (
                 Done::Logs {
                     since,
+                    dropped,
                     position,
                     lines,
                 },
                 _,
             ) => {
-                let logs = describe::logs(since, position, &lines);
+                let logs = json!({"since": since, "dropped": dropped, "position": position, "lines": lines});
                 self.respond(pending.requester, Ok(logs));
             }
             (Done::FailedTimers(page), _) => {

@@ -38,6 +38,7 @@ impl Api<'_> {
                 return self.ask_replicator(ToReplicator::AcceptClock(ticket, time));
             }
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
+            &RecoveryRequest::Archived(world, entry) => Loss::Archived(world, entry),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
             &RecoveryRequest::Fence(is_up) => match self.listed_world(pending) {
                 // Only a snapshot that is up to date can say that there is no such world.

@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// Asking the game to let its reader in counts as this many for each nominal microsecond.
 pub(crate) const ROWS_PER_WORK_US: usize = 10;
+/// A copy keeps this much of its module's log even on a node that is short of memory. It is part of what any copy takes.
+pub(crate) const LEAST_LOG_BYTES: usize = 128 << 10;
+/// So is this much of a module and its constants.
+pub(crate) const USUAL_MODULE_BYTES: u64 = 1 << 20;
 /// The changes and notices that an executor gathers before it hands them over, after a rest...
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and once it has been behind for a while.

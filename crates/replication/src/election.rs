@@ -22,6 +22,10 @@ use crate::{Group, Host, rules};
 const RELUCTANCE: u32 = 10;
 /// However many elections have failed, the next waits no longer than this.
 const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A change of primary takes a flush at the successor and one at a voter, and each may wait behind another.
+const FLUSHES_PER_CHANGE: u32 = 4;
+/// However slow the disks are, no wait is longer by more than this.
+const MAX_FLUSH_ALLOWANCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Election {
@@ -168,6 +172,24 @@ impl Group {
         others.map(|it| host.lag(it)).min().unwrap_or_default()
     }
 
+    /// How much longer than usual a wait for the other voters should be, because the best of their disks is slow.
+    /// A disk that has been idle shows that only as it goes, so this is to be asked when the usual wait is over.
+    fn flush_allowance(&self, host: &impl Host) -> Duration {
+        let voters = self.configuration.nodes();
+        let others = voters.filter(|&it| it != self.life.node && host.is_up(it));
+        let best = others
+            .map(|it| host.flush_time(it))
+            .min()
+            .unwrap_or_default();
+        best.saturating_mul(FLUSHES_PER_CHANGE)
+            .min(MAX_FLUSH_ALLOWANCE)
+    }
+
+    /// Whether a wait for the other voters that would usually end at `end` is over. If not, the copy is woken.
+    pub fn has_waited(&self, end: Moment, host: &mut impl Host) -> bool {
+        host.has_come(end) && host.has_come(end + self.flush_allowance(host))
+    }
+
     /// Tells a node's copy who this one is, and whether it leads.
     pub fn introduce_to(&mut self, node: NodeId, host: &mut impl Host) {
         if self.is_primary() {
@@ -226,7 +248,11 @@ impl Group {
         let campaign_at = *self.election.campaign_at.get_or_insert(first);
         // Entries that came in this very turn have yet to be written, and Raft elects a lone voter at once.
         let has_unwritten = self.flushed() < self.last_index();
-        if !host.has_come(campaign_at) || self.awaits_flush() || has_unwritten {
+        let is_due = match self.election.failures {
+            0 => host.has_come(campaign_at),
+            _ => self.has_waited(campaign_at, host),
+        };
+        if !is_due || self.awaits_flush() || has_unwritten {
             return;
         }
         let least = match self.could_lead(host) {

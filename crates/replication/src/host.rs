@@ -58,6 +58,10 @@ pub trait Host {
     fn lag(&self, _node: NodeId) -> Duration {
         Duration::ZERO
     }
+    /// How long that node's last flush took, or its present one has so far.
+    fn flush_time(&self, _node: NodeId) -> Duration {
+        Duration::ZERO
+    }
     /// Whether this node and that one hear each other. A node hears itself.
     fn is_up(&self, node: NodeId) -> bool;
     /// Whether a peer is up, and fit to take on a primary's work.

@@ -297,6 +297,22 @@ impl Group {
         }
     }
 
+    /// The archive has this entry, so it is committed. As after a hello that names it, a copy that lacks it then
+    /// neither leads nor votes for a log without it, until a loss is accepted. Returns whether this is such a copy.
+    pub fn hear_of_commit(&mut self, entry: EntryId) -> bool {
+        // The era that an accepted loss would begin must make it void, even if it is of a later one.
+        let last_of_era = Epoch(rules::next_era(self.epoch()).0 - 1);
+        let epoch = entry.epoch.min(last_of_era);
+        let entry = EntryId { epoch, ..entry };
+        if self.primary().is_some() || self.log().last() >= entry {
+            return false;
+        }
+        self.recovery.floor = self.recovery.floor.max(entry);
+        self.recovery.floor_before_lone = None;
+        self.disbelieve();
+        true
+    }
+
     pub(crate) fn learn_from(&mut self, from: VoterId, hello: Hello, is_lone: bool) {
         let is_outgrown = is_lone && self.recovery.grown_in >= Some(era(hello.commit.epoch));
         let is_lacking = |entry| !self.log().reaches(entry);

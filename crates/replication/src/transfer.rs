@@ -77,7 +77,7 @@ impl Group {
         let Some(mut transfer) = self.leadership.transfers.present.take() else {
             return;
         };
-        if host.has_come(transfer.give_up_at) {
+        if self.has_waited(transfer.give_up_at, host) {
             reached("replication: a transfer is given up");
             self.raft.raft.abort_leader_transfer();
             self.leadership.transfers.next_at = host.wake_after(self.settings.transfer_timeout);

@@ -28,6 +28,7 @@ pub struct Module {
     linked: InstancePre<Host>,
     deep_linker: Arc<Linker<Host>>,
     image: Image,
+    prepared_bytes: usize,
     pub(crate) resources: Resources,
     fits_the_stack: bool,
     vocabulary: Box<[u8]>,
@@ -110,6 +111,7 @@ impl Module {
             }),
             linked,
             deep_linker,
+            prepared_bytes: image.prepared_cards() << crate::limits::CARD_SHIFT,
             image,
             resources,
             fits_the_stack,
@@ -241,6 +243,11 @@ impl Module {
 
     pub(crate) fn image(&self) -> &Image {
         &self.image
+    }
+
+    /// The memory that preparing wrote, of which each world that runs it has a copy.
+    pub fn prepared_bytes(&self) -> usize {
+        self.prepared_bytes
     }
 
     /// The memory that it declares for each world that runs it.

@@ -25,7 +25,7 @@ mod start;
 mod storage;
 
 pub use front::address_limiter::AddressLimits;
-pub use front::http::{HISTORIAN_ARGUMENT, make_page_for_parent};
+pub use front::http::{ArchiveEnd, HISTORIAN_ARGUMENT, make_page_for_parent};
 pub use front::issuer::{ExpectedClaims, Issuers, JwtIssuer, KeySource, WorldsClaim};
 pub use front::scrapers::MetricsTokens;
 pub use keys::{NodeSecrets, ReaderSecrets};

@@ -25,6 +25,10 @@ pub(crate) const BALLAST_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const BALLAST_STEP_BYTES: usize = 16 << 10;
 /// How often a full disk is tried again.
 pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
+/// A system writes a file back by itself well within this time, so a node that starts syncs only newer ones...
+pub(crate) const LONGEST_WRITEBACK: Duration = Duration::from_mins(10);
+/// ...with this many threads, whose flushes the disk can merge.
+pub(crate) const FOUND_FILE_THREADS: usize = 16;
 /// A log that has had nothing to write for this long does its upkeep.
 pub(crate) const LOG_IDLE: Duration = Duration::from_secs(1);
 /// The same, while it is rewriting a damaged segment. Each time it writes 256 KiB.
@@ -167,6 +171,12 @@ pub(crate) const SMALL_BODY_BYTES: usize = 16 << 10;
 pub(crate) const DEFAULT_TOKEN_WORLDS: u32 = 100;
 /// HTTP connections at once, not counting those that have become WebSockets.
 pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
+/// One that has been idle for this long is closed if a new one needs its place, or its file...
+pub(crate) const LEAST_IDLE_TIME: Duration = Duration::from_secs(1);
+/// ...and the next after this long, since it may still have an answer to send.
+pub(crate) const EVICTION_WAIT: Duration = Duration::from_millis(10);
+/// The connections beyond the clients' share of files on which trusted addresses can still probe the node.
+pub(crate) const PROBE_SOCKETS: usize = 16;
 
 /// The rows that are turned into JSON on a thread that has other requests to serve.
 pub(crate) const MAX_INLINE_JSON_ROWS: usize = 256;

@@ -211,6 +211,11 @@ impl World {
         self.game.retired_names()
     }
 
+    /// The memory that its module and that one's constants take. It decides no outcome.
+    pub fn module_bytes(&self) -> u64 {
+        self.game.module_bytes() as u64
+    }
+
     /// The memory that its module declares for itself, beside the rows.
     pub fn declared_memory_bytes(&self) -> u64 {
         self.game.declared_memory_bytes().unwrap_or(0) as u64

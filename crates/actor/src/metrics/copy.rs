@@ -115,7 +115,7 @@ pub struct Headway {
 /// The bytes of memory that a copy takes.
 #[derive(Clone, Copy, Default)]
 pub struct MemoryUse {
-    /// Its rows and indexes, with an upgrade's second copy of them.
+    /// Its rows and indexes, with an upgrade's second copy of them, its failed timers and a large module's constants.
     pub rows: u64,
     /// Its keyed receipts.
     pub receipts: u64,

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::survey::Survey;
 use reprise_types::NodeId;
+use reprise_types::membership::EntryId;
 use serde_json::{Value, json};
 
 use super::account::Backups;
-use super::stale_logs::{ArchiveEnds, waiting_worlds};
-use super::{ask_each, joined, survey};
+use super::stale_logs::{ArchiveEnds, Reader, Stale, waiting_worlds};
+use super::{Recover, ask_each, joined, survey};
 use crate::api::{Cluster, Request, path_step};
 use crate::output::{Output, list};
 
@@ -27,10 +28,10 @@ pub(crate) struct Lost {
     #[arg(long, conflicts_with = "name")]
     zone: Option<String>,
     /// The archive to compare the other nodes' logs with: a folder, or s3://BUCKET/PREFIX [default: the nodes'
-    /// folder, if this machine has it]
+    /// own]
     #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]
     archive: Option<String>,
-    /// Go on even if the archive has writes that the other nodes lack
+    /// Go on even if the archive has writes that the other nodes lack, as after `reprise recover --accept-loss`
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -74,14 +75,17 @@ impl Lost {
                 Some(_) => thread::sleep(FADING_TIME / 10),
             }
         };
-        let compare = || self.compare_with_archive(&survey, &lost);
-        let (losses, not_compared) = output.during("comparing with the archive", compare)?;
+        let compare = || self.compare_with_archive(&survey, &urls, &lost);
+        let (stale, not_compared) = output.during("comparing with the archive", compare)?;
+        let losses = Vec::from_iter(stale.iter().map(|it| &it.loss));
         let given_up = String::from_iter(losses.iter().map(|it| format!("\n{it}")));
         ensure!(
             losses.is_empty() || self.accept_loss,
             "nothing was changed, since another node has come back with an old disk:{given_up}\n\
              bring back a newer disk of any voter, or add --accept-loss to go on without those writes"
         );
+
+        stale.iter().try_for_each(|it| self.stop(it, &urls))?;
 
         urls.retain(|node, _| !lost.contains_key(node));
         let others = survey.nodes().iter().map(|it| it.id);
@@ -102,6 +106,11 @@ impl Lost {
             }
         }
 
+        let is_stale = |it: &(_, &str)| stale.iter().any(|stale| stale.world == it.0);
+        let stopped = survey.worlds().filter(is_stale).map(|it| it.1.to_owned());
+        let recovery = Recover::accepting(stopped.collect(), self.archive.clone(), &self.cluster);
+        let revival = output.during("accepting the loss", || recovery.revive());
+
         let silent = BTreeSet::from_iter(silent.into_iter().map(|it| survey.name(it)));
         let lost = BTreeSet::from_iter(lost.into_values());
         let (subject, lost) = match self.zone {
@@ -109,7 +118,8 @@ impl Lost {
             None => (name.clone(), json!(name)),
         };
         output.show(
-            &json!({"lost": lost, "worlds": worlds, "not_told": silent, "losses": losses, "not_compared": not_compared}),
+            &json!({"lost": lost, "worlds": worlds, "not_told": silent, "losses": losses, "not_compared": not_compared,
+                "stopped": revival.stopped}),
             || {
                 let mut text = format!(
                     "{subject} is lost; it had a seat in {} worlds",
@@ -120,11 +130,30 @@ impl Lost {
                     text += &format!("\nnot told: {silent}; repeat this if a world still waits");
                 }
                 if let Some(problem) = &not_compared {
-                    text += &format!("\nthe archive was not compared, and may have more: {problem}");
+                    text += &format!(
+                        "\nthe archive was not compared, and may have more: {problem}\n\
+                         each world is compared with it once it answers, and rings `ArchiveFailing` if it has"
+                    );
                 }
-                text + &given_up
+                text + &given_up + &revival.describe()
             },
         )
+    }
+
+    /// Keeps a world from going on by an ordinary election. It would then use the positions, and the numbers of the
+    /// messages and HTTP calls, of the writes that it has lost.
+    fn stop(&self, stale: &Stale, urls: &BTreeMap<NodeId, String>) -> Result<()> {
+        let (world, EntryId { epoch, index }) = (stale.world, stale.archived);
+        let path = format!("archived?world={world}&epoch={epoch}&index={index}");
+        for url in stale.voters.iter().filter_map(|it| urls.get(it)) {
+            let answer = self.cluster.send_to(url, &Request::post(path.clone(), ""));
+            answer.with_context(|| {
+                format!(
+                    "no node was declared lost, since {url} could not be told what the archive has"
+                )
+            })?;
+        }
+        Ok(())
     }
 
     /// What the archive proves that worlds would lose, and why it could not be asked about some. An archive that
@@ -132,21 +161,28 @@ impl Lost {
     fn compare_with_archive(
         &self,
         first: &Survey,
+        urls: &BTreeMap<NodeId, String>,
         lost: &BTreeMap<NodeId, String>,
-    ) -> Result<(Vec<String>, Option<String>)> {
+    ) -> Result<(Vec<Stale>, Option<String>)> {
         let worlds = waiting_worlds(first, lost);
         if worlds.is_empty() {
             return Ok((Vec::new(), None));
         }
-        let ends = match Backups::open(self.archive.as_deref(), first).into_bucket() {
-            Ok(Some(bucket)) => ArchiveEnds::read(bucket, worlds),
+        let archive = match Backups::open(self.archive.as_deref(), first).into_bucket() {
+            Ok(Some(bucket)) => Reader::Bucket(bucket),
+            Err(_) if self.archive.is_none() => {
+                let archivers = first.0.iter().filter(|it| it.archive.is_some());
+                let urls = archivers.filter_map(|it| urls.get(&it.node).cloned());
+                Reader::Nodes(self.cluster.clone(), urls.collect())
+            }
             other => return Ok((Vec::new(), other.err())),
         };
-        if ends.losses(&waiting_worlds(first, lost)).is_empty() {
+        let ends = ArchiveEnds::read(archive, worlds);
+        if ends.stale(waiting_worlds(first, lost)).is_empty() {
             return Ok((Vec::new(), ends.problem));
         }
         let (second, _) = survey(&self.cluster, self.name.as_deref().unwrap_or_default())?;
-        Ok((ends.losses(&waiting_worlds(&second, lost)), ends.problem))
+        Ok((ends.stale(waiting_worlds(&second, lost)), ends.problem))
     }
 }
 

@@ -5,6 +5,7 @@
 mod account;
 mod directory;
 mod lost;
+mod revival;
 mod stale_logs;
 
 use std::cell::LazyCell;
@@ -66,6 +67,9 @@ pub(crate) struct Recover {
     /// Leave every other world stopped
     #[arg(long, value_name = "WORLD")]
     only: Option<String>,
+    /// The same for several, which is what `reprise node lost` wants.
+    #[arg(skip)]
+    among: Option<BTreeSet<String>>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -110,6 +114,10 @@ impl Progress {
 
 impl Recover {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        self.report(self.attempt()?, output)
+    }
+
+    fn attempt(&self) -> Result<Progress> {
         let (began, mut news_at) = (Instant::now(), Instant::now());
         let (mut progress, mut backups) = (Progress::default(), None);
         while news_at.elapsed() < WATCH {
@@ -150,7 +158,7 @@ impl Recover {
             }
             thread::sleep(WATCH_POLL);
         }
-        self.report(progress, output)
+        Ok(progress)
     }
 
     /// Takes one world's next step. Returns what it still lacks, unless it serves.
@@ -265,6 +273,7 @@ impl Recover {
 
     fn concerns(&self, world: &str) -> bool {
         self.only.as_ref().is_none_or(|only| only == world)
+            && self.among.as_ref().is_none_or(|all| all.contains(world))
     }
 
     /// Why a node that is running is missing from a survey. Nothing, if it may well be gone.

@@ -8,14 +8,15 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use reprise_archive::{Archive, Bucket, Timeline};
+use anyhow::{Result, anyhow};
+use reprise_archive::{Archive, Bucket};
 use reprise_node::survey::{Condition, DIRECTORY_NAME, Holding, Survey};
+use reprise_server::ArchiveEnd;
 use reprise_types::membership::EntryId;
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{NodeId, WorldId};
 
+use crate::api::{Cluster, Request};
 use crate::backup::jobs::side_by_side;
-use crate::past::lives;
 
 /// How many worlds are looked up at once.
 const JOBS: u8 = 32;
@@ -28,6 +29,42 @@ pub(super) struct Waiting {
     nonce: u64,
     /// Where the best log of its other voters ends.
     last: EntryId,
+    /// Those voters.
+    voters: Vec<NodeId>,
+}
+
+/// A world whose archive has entries that its other voters lack.
+pub(super) struct Stale {
+    pub(super) world: WorldId,
+    pub(super) voters: Vec<NodeId>,
+    pub(super) archived: EntryId,
+    /// What that means, for the operator.
+    pub(super) loss: String,
+}
+
+/// How the archive is read.
+pub(super) enum Reader {
+    Bucket(Arc<dyn Bucket>),
+    /// By the first that can of the nodes at these URLs.
+    Nodes(Cluster, Vec<String>),
+}
+
+impl Reader {
+    fn end_of(&self, Waiting { name, nonce, .. }: &Waiting) -> Result<Option<ArchiveEnd>> {
+        let (cluster, urls) = match self {
+            Self::Bucket(bucket) => return ArchiveEnd::find(bucket, name, *nonce),
+            Self::Nodes(cluster, urls) => (cluster, urls),
+        };
+        let request = Request::get(format!("archive-end?world={name}&nonce={nonce}"));
+        let (request, mut problem) = (request.within(ARCHIVE_TIMEOUT), None);
+        for url in urls {
+            match cluster.send_to(url, &request) {
+                Ok(end) => return Ok(serde_json::from_value(end)?),
+                Err(refusal) => problem = Some(anyhow!("{url} cannot read it: {refusal}")),
+            }
+        }
+        Err(problem.unwrap_or_else(|| anyhow!("no node that answers can read it")))
+    }
 }
 
 /// Leaves out a world that would stop all the same, since `reprise recover` then compares it with the archive.
@@ -52,14 +89,23 @@ pub(super) fn waiting_worlds(
         {
             return None;
         }
-        let voters = best.voters.iter().filter_map(|it| copies.get(it));
-        let last = voters.map(|it| it.last).max()?;
+        let voters = best.voters.iter().copied();
+        let voters = Vec::from_iter(voters.filter(|it| copies.contains_key(it)));
+        let last = voters.iter().map(|it| copies[it].last).max()?;
         let (name, nonce) = match world {
             WorldId::DIRECTORY => (Archive::DIRECTORY, founding?.0),
             _ => (name, copies.values().find_map(|it| it.nonce)?),
         };
         let name = name.to_owned();
-        Some((world, Waiting { name, nonce, last }))
+        Some((
+            world,
+            Waiting {
+                name,
+                nonce,
+                last,
+                voters,
+            },
+        ))
     };
     survey.worlds().filter_map(waiting).collect()
 }
@@ -67,16 +113,16 @@ pub(super) fn waiting_worlds(
 /// Where the archive of each waiting world ends.
 #[derive(Default)]
 pub(super) struct ArchiveEnds {
-    ends: BTreeMap<WorldId, (Timeline, EntryId)>,
+    ends: BTreeMap<WorldId, ArchiveEnd>,
     /// Why some worlds were not looked up, if any was not.
     pub(super) problem: Option<String>,
 }
 
 impl ArchiveEnds {
-    pub(super) fn read(bucket: Arc<dyn Bucket>, worlds: BTreeMap<WorldId, Waiting>) -> Self {
+    pub(super) fn read(archive: Reader, worlds: BTreeMap<WorldId, Waiting>) -> Self {
         let (count, (sender, answers)) = (worlds.len(), mpsc::channel());
         let reader = thread::spawn(move || {
-            let look_up = |(id, world)| Ok(sender.send((id, end_of(&bucket, &world))).is_ok());
+            let look_up = |(id, world)| Ok(sender.send((id, archive.end_of(&world))).is_ok());
             _ = side_by_side(worlds, JOBS, look_up);
         });
         let (mut found, mut deadline) = (Self::default(), Instant::now() + ARCHIVE_TIMEOUT);
@@ -97,12 +143,13 @@ impl ArchiveEnds {
         found
     }
 
-    /// A line for each world whose archive has more. The worlds must have been surveyed after the archive was read,
-    /// since one may have gone on meanwhile.
-    pub(super) fn losses(&self, worlds: &BTreeMap<WorldId, Waiting>) -> Vec<String> {
-        let loss = |(id, Waiting { name, last, .. }): (&WorldId, &Waiting)| {
-            let (life, _) = self.ends.get(id).filter(|(_, end)| end > last)?;
-            Some(match *id {
+    /// The worlds whose archives have more. They must have been surveyed after the archive was read, since one may
+    /// have gone on meanwhile.
+    pub(super) fn stale(&self, worlds: BTreeMap<WorldId, Waiting>) -> Vec<Stale> {
+        let stale = |(world, waiting): (WorldId, Waiting)| {
+            let ArchiveEnd { life, last } = self.ends.get(&world)?;
+            let name = &waiting.name;
+            let loss = match world {
                 WorldId::DIRECTORY => format!(
                     "{DIRECTORY_NAME}: the archive has later changes, which may have created worlds, closed them or \
                      revoked tokens"
@@ -111,25 +158,14 @@ impl ArchiveEnds {
                     "{name}: the archive has later writes, which `reprise restore --world {name} --life {life} \
                      --as NAME` brings back"
                 ),
+            };
+            (*last > waiting.last).then_some(Stale {
+                world,
+                voters: waiting.voters,
+                archived: *last,
+                loss,
             })
         };
-        worlds.iter().filter_map(loss).collect()
+        worlds.into_iter().filter_map(stale).collect()
     }
-}
-
-/// The epoch counts too, since a longer log may end in entries that were never committed.
-fn end_of(bucket: &Arc<dyn Bucket>, world: &Waiting) -> Result<Option<(Timeline, EntryId)>> {
-    let archive = lives::latest_of(bucket, &world.name, world.nonce)?;
-    // Listing from the newest snapshot on spares a long history.
-    let snapshot = archive.snapshots()?.pop().map_or(0, |it| it.index.0);
-    let mut segments = archive.segments(LogIndex(snapshot.saturating_sub(1)))?;
-    if segments.is_empty() {
-        segments = archive.segments(LogIndex(0))?;
-    }
-    let Some(segment) = segments.pop() else {
-        return Ok(None);
-    };
-    let (index, last) = (segment.last, archive.read(segment)?.entries.pop());
-    let epoch = last.map(|it| it.epoch);
-    Ok(epoch.map(|epoch| (archive.life(), EntryId { epoch, index })))
 }

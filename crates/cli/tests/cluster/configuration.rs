@@ -46,6 +46,15 @@ fn each_pod_reads_its_file_and_finds_a_volume_under_every_path_in_it() {
     }
 }
 
+/// Only the operator knows whether a machine can be restored with its memory.
+#[test]
+fn no_shipped_file_silences_the_alarm_for_a_restored_machine() {
+    let pods = include_str!("../../../../deploy/kubernetes/node.toml");
+    for line in [EXAMPLE, pods].into_iter().flat_map(str::lines) {
+        assert!(!line.starts_with("never_restored"));
+    }
+}
+
 /// Kubernetes' own rolling update heeds neither the disruption budget nor, for pods that start together, a pod that is down.
 #[test]
 fn only_an_eviction_replaces_a_pod() {

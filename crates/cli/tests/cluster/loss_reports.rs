@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::backups::with_folder;
 use crate::rig::files::{edit, files};
-use crate::rig::{NODES, Operator, Stage, assert_says, find, json_lines, output, wait_until};
+use crate::rig::{NODES, Operator, S3, Stage, assert_says, find, json_lines, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -200,4 +200,70 @@ fn node_lost_goes_on_and_says_so_if_the_archive_cannot_be_read() {
 
     assert!(said["not_compared"].is_string(), "{said}");
     assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));
+}
+
+#[test]
+fn node_lost_has_the_nodes_read_a_store_and_a_loss_that_it_accepts_begins_an_era() {
+    let store = S3::start();
+    let flags = ["--drop-absent-after-ms=600000"];
+    let (_, mut stage) = Operator::with_cluster("bank", &store.variables(), &flags);
+    lose_a_after_a_write(&mut stage, true);
+
+    // This shell has neither the store's address nor its keys.
+    let lost = ["node", "lost", "a", "--url", &stage.urls[B]];
+    let refusal = output(stage.command().args(lost)).unwrap_err();
+    assert_says(refusal, "bank: the archive has later writes");
+    let said = stage.order("node lost a --accept-loss");
+
+    assert_eq!(said["stopped"], json!({}));
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
+    assert!(stage.copy(B, "bank")["epoch"].as_u64() >= Some(1 << 32));
+    assert!(
+        open_account(&stage, 3) > 1 << 32,
+        "the position has not leapt"
+    );
+}
+
+#[test]
+fn an_archive_that_was_down_for_node_lost_shows_the_loss_when_it_returns() {
+    let mut store = S3::start();
+    let flags = ["--drop-absent-after-ms=600000"];
+    let (_, mut stage) = Operator::with_cluster("bank", &store.variables(), &flags);
+    lose_a_after_a_write(&mut stage, true);
+    store.go_down();
+
+    assert!(stage.order("node lost a")["not_compared"].is_string());
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
+    store.come_back();
+
+    wait_until("the report", || {
+        let says_so = |node| stage.log(node).unwrap().contains("the world leaves life");
+        [B, C].into_iter().any(says_so)
+    });
+}
+
+#[test]
+fn after_the_directorys_loss_a_replaced_world_still_marks_its_end_in_the_archive() {
+    let (archive, operator, mut stage) = with_folder("bank");
+    open_account(&stage, 1);
+    stage.settle();
+    lose_all_but_c(&mut stage);
+    forecast(&stage);
+    wait_until("the loss to be accepted", || {
+        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        NODES.iter().all(|&node| stage.is_current(node, "bank"))
+    });
+    stage
+        .publish("later", &bundled_module("bank").unwrap())
+        .unwrap();
+    let lives = || archive.path().join("later");
+    wait_until("its archive", || lives().exists());
+    let [life] = files(&lives(), "").try_into().unwrap();
+
+    wait_until("the restore", || {
+        let restore = ["restore", "--world", "later", "--replace"];
+        operator.reads(&restore).is_ok()
+    });
+
+    wait_until("the mark", || life.join("access/deleted").exists());
 }

@@ -6,17 +6,21 @@ use reprise_actor::{
 };
 use reprise_snapshot::Label;
 use reprise_store::free_unusual_room;
-use reprise_types::limits::MAX_KEPT_LOG_LINES;
 use reprise_types::probe::reached;
-use reprise_types::{Features, Guarded, LogLevel, Moment, WorldId};
+use reprise_types::{Features, Guarded, Moment, WorldId};
 
 use super::Running;
+use crate::limits::USUAL_MODULE_BYTES;
 use crate::offenders;
 
 impl Running {
     pub(crate) fn end_turn(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if self.process.is_short_of_memory() && self.world.touched_memory_bytes() > 0 {
             self.world.release_touched_memory();
+            self.announced = None;
+        }
+        if self.process.is_short_of_memory() && self.logs.spare_bytes() > 0 {
+            self.logs.shrink();
             self.announced = None;
         }
         self.announce(effects);
@@ -55,7 +59,7 @@ impl Running {
         }
 
         self.count_effort();
-        self.keep_logs();
+        self.logs.extend(self.output.logs.drain(..));
         self.output.clear();
         self.output_bytes = 0;
         if self.unfinished.is_some() {
@@ -90,7 +94,9 @@ impl Running {
             effort: self.effort,
             bytes: self.world.room().used_bytes,
             declared_memory_bytes: self.world.declared_memory_bytes(),
-            touched_memory_bytes: self.world.touched_memory_bytes(),
+            spare_memory_bytes: self.world.touched_memory_bytes() + self.logs.spare_bytes(),
+            unweighed_bytes: self.world.failed_timers().bytes()
+                + self.world.module_bytes().saturating_sub(USUAL_MODULE_BYTES),
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
             partial_index_reserve: self.world.tables().partial_index_reserve(),
@@ -163,18 +169,6 @@ impl Running {
         {
             self.meter
                 .on_outside(self.reported_outside.insert(outside.clone()));
-        }
-    }
-
-    pub(super) fn keep_logs(&mut self) {
-        self.logs.extend(self.output.logs.drain(..));
-        // A staged publish looks for errors, so no amount of chatter may push out the last.
-        let dropped = (self.logs).drain(..self.logs.len().saturating_sub(MAX_KEPT_LOG_LINES));
-        if let Some(error) = dropped
-            .filter(|it| it.level == LogLevel::Error)
-            .max_by_key(|it| it.position)
-        {
-            self.logs.push_front(error);
         }
     }
 

@@ -5,14 +5,13 @@ mod catalog_versions;
 mod corruption;
 mod failed_timers;
 mod handover;
+mod logs;
 mod revisions;
 mod scouting;
 mod serving;
 mod snapshots;
 mod timer_slack;
 
-use std::collections::VecDeque;
-use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +25,7 @@ use reprise_query::Event;
 use reprise_snapshot::Label;
 use reprise_types::input::{Batch, Input};
 use reprise_types::upgrade::Standing;
-use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, Position, WorldId, whereabouts};
+use reprise_types::{BatchDecoder, LogIndex, Moment, Position, WorldId, whereabouts};
 use reprise_wal::Entry;
 use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Frozen, GuestBytes, Output, World};
@@ -82,7 +81,7 @@ pub(super) struct Running {
     directory_auditor: DirectoryAuditor,
     /// What it said when a majority last had its hashes.
     agreed_directory: Option<DirectorySnapshot>,
-    logs: VecDeque<LogLine>,
+    logs: logs::Logs,
     /// The position that the state was loaded at.
     logs_since: Position,
     /// When the first of the entries after `announced` was handed over.
@@ -163,7 +162,7 @@ impl Running {
             directory: None,
             directory_auditor: DirectoryAuditor::default(),
             agreed_directory: None,
-            logs: VecDeque::new(),
+            logs: Default::default(),
             waiting_since: None,
             offenders: Offenders::default(),
             free_for_guests: None,

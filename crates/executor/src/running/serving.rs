@@ -34,16 +34,12 @@ impl Running {
             ToExecutor::AfterSync(_, ticket, _) => Some(self.answer(ticket, Done::Outdated)),
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {
-                let lines = self
-                    .logs
-                    .iter()
-                    .filter(|line| line.position > after)
-                    .cloned();
-                let (since, lines) = (self.logs_since, lines.collect());
+                let (since, (lines, dropped)) = (self.logs_since, self.logs.after(after));
                 Some(self.answer(
                     ticket,
                     Done::Logs {
                         since,
+                        dropped,
                         position,
                         lines,
                     },
@@ -92,9 +88,8 @@ impl Running {
                 })?;
             permit.charge(admission.work_us as usize * ROWS_PER_WORK_US);
             // Only this copy has the line. Any number of queries at one position leave just one.
-            let crash = admission.crash.filter(|it| self.logs.back() != Some(it));
+            let crash = admission.crash.filter(|it| self.logs.last() != Some(it));
             self.logs.extend(crash);
-            self.keep_logs();
             admission.verdict
         });
         self.answer(admit.ticket, Done::Admitted(verdict))

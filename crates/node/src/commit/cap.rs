@@ -58,8 +58,9 @@ impl Capper {
             if let Some(free) = free {
                 let free_if_reserving = progress.partial_index_reserve.map(|_| free);
                 let ahead = self.cap_ahead(bytes, free_if_reserving, context.now());
+                let beside = reserve + progress.unweighed_bytes;
                 cap = self
-                    .make_way_for(reserve, cap_for(bytes, reserve, free, cap))
+                    .make_way_for(reserve, cap_for(bytes, beside, free, cap))
                     .or(ahead);
             }
         }
@@ -107,7 +108,7 @@ impl Capper {
 /// If the world is capped, what each voter must have left for it to be loaded and have its cap lifted.
 pub(crate) fn free_bytes_to_lift(progress: &Progress) -> Option<u64> {
     let reserve = progress.partial_index_reserve;
-    let bytes = progress.bytes + reserve.unwrap_or(0);
+    let bytes = progress.bytes + progress.unweighed_bytes + reserve.unwrap_or(0);
     let spare =
         (bytes / WORLD_BYTES_PER_FREE_BYTE).max(reserve.map_or(0, |_| CAP_AHEAD_FREE_BYTES));
     progress.cap_bytes.map(|_| COPY_BYTES + bytes + spare)
@@ -146,9 +147,10 @@ pub(crate) fn least_of_voters(context: &Context<'_>, bytes: impl Fn(Memory) -> u
 }
 
 /// A cap never rises, since timers may go beyond it. It follows a world down, since others take what is freed.
-fn cap_for(bytes: u64, reserve: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
+/// `beside` is what else the world has or may take, which the cap does not count.
+fn cap_for(bytes: u64, beside: u64, free_bytes: u64, cap: Option<u64>) -> Option<u64> {
     let is_near = |cap: &u64| bytes >= cap - cap / WORLD_BYTES_PER_FREE_BYTE;
-    ((bytes + reserve) / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
+    ((bytes + beside) / WORLD_BYTES_PER_FREE_BYTE >= free_bytes)
         .then(|| cap.filter(is_near).unwrap_or(bytes).max(LEAST_CAP_BYTES))
 }
 

@@ -41,6 +41,12 @@ struct Found {
     forced_at: Option<Timestamp>,
 }
 
+impl Holder {
+    pub(super) fn is_replaced(&self) -> bool {
+        self.is_replaced
+    }
+}
+
 impl WorldCopy {
     /// Brings the log into line with the directory's fence.
     pub(super) fn keep_hold(&mut self, context: &mut Context<'_>) {

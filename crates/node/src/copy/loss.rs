@@ -55,6 +55,11 @@ impl WorldCopy {
         stands
     }
 
+    /// The archive has this entry. Returns whether the copy lacks it, and has no primary to get it from.
+    pub(crate) fn hear_of_commit(&mut self, entry: EntryId) -> bool {
+        self.is_held() && self.group.hear_of_commit(entry)
+    }
+
     /// Returns whether the copy was waiting for that.
     pub(crate) fn cut_back(&mut self, last: EntryId, now: Moment) -> bool {
         let log = self.group.log();
@@ -90,6 +95,8 @@ impl WorldCopy {
         match (self.nonce, listed) {
             (None, Some(nonce)) => self.record_nonce(nonce, context),
             (Some(own), Some(nonce)) if own != nonce => self.lifecycle.give_up(context.now()),
+            // A restore has replaced it, and it has yet to mark its end in the archive.
+            (_, None) if self.holder.is_replaced() => {}
             (_, None) if directory::era(tables) > 0 => {
                 reached("node: a copy has no row");
                 self.lifecycle.want(false);

@@ -71,8 +71,18 @@ impl WorldCopy {
         self.group.primary()
     }
 
-    /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
+    /// All that it would give back by falling asleep, beyond what any copy takes.
     pub(crate) fn used_bytes(&self) -> u64 {
+        self.row_bytes() + self.unweighed_bytes()
+    }
+
+    /// What its world's weight never counts, however large.
+    pub(crate) fn unweighed_bytes(&self) -> u64 {
+        self.delivery.progress().unweighed_bytes
+    }
+
+    /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
+    fn row_bytes(&self) -> u64 {
         let progress = self.delivery.progress();
         let reserve =
             progress.partial_index_reserve.unwrap_or(0) + progress.draft_partial_index_reserve;
@@ -93,7 +103,7 @@ impl WorldCopy {
 
     /// Whether it is so large or busy that its node should spend memory on speed.
     pub(crate) fn is_heavy(&self) -> bool {
-        self.used_bytes() >= HEAVY_BYTES || self.scale.is_busy()
+        self.row_bytes() >= HEAVY_BYTES || self.scale.is_busy()
     }
 
     pub(crate) fn on_settings(&mut self, stamp: (u64, Position), settings: WorldSettings) -> bool {
@@ -120,14 +130,14 @@ impl WorldCopy {
         self.delivery.progress().declared_memory_bytes
     }
 
-    pub(crate) fn touched_memory_bytes(&self) -> u64 {
-        self.delivery.progress().touched_memory_bytes
+    pub(crate) fn spare_memory_bytes(&self) -> u64 {
+        self.delivery.progress().spare_memory_bytes
     }
 
     /// What its rows take, or if that is more, what no cap would keep them from.
     pub(crate) fn promised_bytes(&self) -> u64 {
         let is_live = self.delivery.is_running() && self.delivery.progress().is_published;
-        (self.used_bytes()).max(reprise_types::limits::LEAST_CAP_BYTES * u64::from(is_live))
+        (self.row_bytes()).max(reprise_types::limits::LEAST_CAP_BYTES * u64::from(is_live))
     }
 
     pub(crate) fn receipt_bytes(&self) -> u64 {

@@ -227,7 +227,8 @@ impl Service {
         context: &mut Context<'_>,
     ) -> Option<&'a str> {
         let stopped = second_history(group, context);
-        let stopped = (stopped.or(state_manager.stopped())).or(self.dispute(delivery, context));
+        let stopped =
+            (stopped.or(state_manager.stopped())).or(self.dispute(group, delivery, context));
         stopped.or(self.has_raised_alarm.then(|| match has_one_seat(group) {
             true => INCOMPLETE_ALONE,
             false => INCOMPLETE,
@@ -294,12 +295,18 @@ impl Service {
     }
 
     /// The third copy usually settles a dispute within a flush or two.
-    fn dispute(&mut self, delivery: &Delivery, context: &mut Context<'_>) -> Option<&'static str> {
+    fn dispute(
+        &mut self,
+        group: &Group,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> Option<&'static str> {
         let since = self.disputed_since.unwrap_or(context.now());
         self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
 
         let timeout = context.tuning().peer_timeout * 2;
-        let is_stopped = (self.disputed_since).is_some_and(|it| context.has_come(it + timeout));
+        let is_stopped =
+            (self.disputed_since).is_some_and(|it| group.has_waited(it + timeout, context));
         if !std::mem::replace(&mut self.is_stopped, is_stopped) && is_stopped {
             context.report(Report::Disputed {
                 world: context.world,
@@ -321,7 +328,8 @@ impl Service {
         let since = self.leaderless_since.unwrap_or(context.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
         let timeout = context.tuning().peer_timeout;
-        let has_lasted = (self.leaderless_since).is_some_and(|it| context.has_come(it + timeout));
+        let has_lasted =
+            (self.leaderless_since).is_some_and(|it| group.has_waited(it + timeout, context));
 
         let obstacle = group.obstacle(context);
         // The verdict rests on what peers last said, so they are given time to say otherwise.

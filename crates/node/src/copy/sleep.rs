@@ -226,6 +226,7 @@ impl WorldCopy {
         if let Phase::Asleep(Summary { through, .. }) = self.sleep.phase {
             reached("node: a copy wakes");
             self.sleep.check = None;
+            *context.slept_bytes() = self.sleep.bytes;
             context.request(HostRequest::Unloaded(Unloaded::Idle));
             if std::mem::take(&mut self.sleep.has_no_actors) {
                 super::start_executor(context);
@@ -485,12 +486,13 @@ impl WorldCopy {
         self.group.save_commit(context);
         reached("node: a copy falls asleep");
         let progress = self.delivery.progress();
-        self.sleep.set_bytes(progress.bytes, context);
+        let bytes = progress.bytes + progress.unweighed_bytes;
+        self.sleep.set_bytes(bytes, context);
         self.sleep.has_secrets = progress.outside.secret_names().next().is_some();
         let record = Asleep {
             through: self.group.log().last(),
             next_timer: next_timer(progress),
-            bytes: progress.bytes,
+            bytes,
         };
         match is_archived {
             true => _ = context.write(RecordBody::Asleep(record)),

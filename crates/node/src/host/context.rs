@@ -154,6 +154,11 @@ impl<'a> Context<'a> {
         &mut self.state.clock
     }
 
+    /// What the copy took as it fell asleep, while it is waking.
+    pub(crate) fn slept_bytes(&mut self) -> &mut u64 {
+        &mut self.state.slept_bytes
+    }
+
     /// What the world's clock reads if no calendar steers it.
     pub(crate) fn unsteered_time(&self) -> Timestamp {
         self.state.clock.unsteered(self.now())
@@ -447,6 +452,11 @@ impl reprise_replication::Host for Context<'_> {
 
     fn lag(&self, node: NodeId) -> Duration {
         self.host.peers.lag(node, self.world, self.now())
+    }
+
+    fn flush_time(&self, node: NodeId) -> Duration {
+        let time = self.host.peers.best_flush_time([node].into_iter());
+        time.unwrap_or_default()
     }
 
     fn is_up(&self, node: NodeId) -> bool {

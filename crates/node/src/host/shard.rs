@@ -44,6 +44,8 @@ pub(crate) struct Common {
 /// What every part of one copy can reach. It lasts until the world is deleted, though the copy is made again.
 #[derive(Default)]
 pub(crate) struct WorldState {
+    /// A snapshot does not say what its module's constants will take, so a waking copy reserves at least this.
+    pub slept_bytes: u64,
     pub clock: WorldClock,
     /// Held by each of the world's jobs while it works, so that they can be counted.
     pub(super) jobs: Option<Arc<()>>,

@@ -35,8 +35,9 @@ impl Replicator {
             + self.host.process.changes.bytes()
     }
 
-    /// What they take that the directory's weights leave out: that, rows too few to have been weighed, and what they
-    /// may yet take though no cap could stop it: their first rows, and the memory that their modules declare.
+    /// What they take that the directory's weights leave out: that, failed timers, modules' constants, rows too few to
+    /// have been weighed, and what they may yet take though no cap could stop it: their first rows, and the memory
+    /// that their modules declare.
     ///
     /// A node that is running out of addresses has no use for the memory that is left, and says that it has none.
     pub(crate) fn unweighed_bytes(&self) -> u64 {
@@ -58,6 +59,7 @@ impl Replicator {
                 let listed = directory::placement(tables, world).map_or(0, |it| it.weight.bytes);
                 directory::unweighed_bytes(copy.promised_bytes(), listed)
                     + copy.declared_memory_bytes()
+                    + copy.unweighed_bytes()
             });
         (self.overhead_bytes() + rows.sum::<u64>()).saturating_sub(FREE_OVERHEAD_BYTES)
     }
@@ -113,7 +115,7 @@ impl Replicator {
         let has_some = |world: &&WorldId| {
             self.copies
                 .get(world)
-                .is_some_and(|it| it.touched_memory_bytes() > 0)
+                .is_some_and(|it| it.spare_memory_bytes() > 0)
         };
         if is_short {
             let turn = |&world| Effect::Executor(world, ExecutorEvent::Local(ToExecutor::Continue));
@@ -126,11 +128,11 @@ impl Replicator {
             let largest_sleeper = self.largest_sleeper_bytes();
             let rows = self.review_loads(largest_sleeper, now);
             let config = &self.host.process.config;
-            let modules: u64 = self
+            let spare: u64 = self
                 .active_copies()
-                .map(WorldCopy::touched_memory_bytes)
+                .map(WorldCopy::spare_memory_bytes)
                 .sum();
-            let used = rows + (self.overhead_bytes() + modules).saturating_sub(FREE_OVERHEAD_BYTES);
+            let used = rows + (self.overhead_bytes() + spare).saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
             // This comes before any cap.

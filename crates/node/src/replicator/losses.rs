@@ -76,6 +76,14 @@ impl Replicator {
                 });
                 stands.then_some(world)
             }
+            Loss::Archived(world, entry) => {
+                let is_lacking = self
+                    .copies
+                    .get_mut(&world)
+                    .map(|it| it.hear_of_commit(entry));
+                self.woken.extend(is_lacking.map(|_| world));
+                (is_lacking == Some(true)).then_some(world)
+            }
             Loss::CutBack(world, last) => {
                 let is_cut = self
                     .copies

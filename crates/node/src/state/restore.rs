@@ -435,7 +435,9 @@ impl Restore {
         reached("node: a snapshot is loaded");
         let (label, revision) = (snapshot.label(), snapshot.revision());
         self.step = if context.config().can_run(revision) || planted("load-newer-snapshot") {
-            let bytes = snapshot.loaded_bytes();
+            let bytes = snapshot
+                .loaded_bytes()
+                .max(std::mem::take(context.slept_bytes()));
             Step::AwaitingMemory(snapshot, bytes)
         } else {
             reached("node: a snapshot is of too new a revision");

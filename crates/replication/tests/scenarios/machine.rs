@@ -40,6 +40,8 @@ pub(crate) struct Node {
     /// Its disk flushes, but is always so far behind the others that it counts as stalled.
     pub is_slow: bool,
     pub is_backlogged: bool,
+    /// How many turns a flush takes, here and on every peer, if that is more than none.
+    pub flush_turns: u32,
     pub peers: Vec<NodeId>,
     /// That of each of its links.
     pub lag: Duration,
@@ -109,8 +111,11 @@ impl Machine {
     }
 
     pub(crate) fn take_turn(&mut self) {
-        if !self.node.is_stalled {
+        if !self.node.is_stalled && self.turns.is_multiple_of(self.node.flush_turns.max(1)) {
             self.node.flush();
+            if self.node.flush_turns > 0 {
+                self.node.begin_flush();
+            }
         }
         self.tell_of_flushes();
         self.turns += 1;
@@ -210,6 +215,10 @@ impl Host for Node {
 
     fn lag(&self, _: NodeId) -> Duration {
         self.lag
+    }
+
+    fn flush_time(&self, _: NodeId) -> Duration {
+        Duration::from_millis(self.flush_turns.into())
     }
 
     fn is_up(&self, node: NodeId) -> bool {

@@ -40,6 +40,8 @@ pub(crate) struct AddressLimiter {
     /// A permit for each connection, so that the log is never short of a file.
     sockets: Arc<Semaphore>,
     most_sockets: usize,
+    /// A few more, so that a node which has no room for clients is not taken for dead.
+    probe_sockets: Arc<Semaphore>,
     arrivals: Arc<Mutex<RateLimiter<IpAddr>>>,
     refused: AtomicU64,
 }
@@ -58,6 +60,8 @@ pub(crate) struct Visit {
     /// `None` if its address is trusted.
     source: Option<Source>,
     is_proxy: bool,
+    /// Whether it has come when there was no room for another client.
+    pub(crate) is_only_for_probes: bool,
     _socket: Arc<OwnedSemaphorePermit>,
     pub(crate) unread: Arc<Unread>,
 }
@@ -76,20 +80,35 @@ impl AddressLimiter {
             limits,
             sockets: Arc::new(Semaphore::new(most_sockets)),
             most_sockets,
+            probe_sockets: Arc::new(Semaphore::new(limits::PROBE_SOCKETS)),
             refused: AtomicU64::new(0),
             arrivals: Arc::new(Mutex::new(RateLimiter::new(tolerance))),
         }
     }
 
-    /// The next connection that is within the limits. Others are closed at once, unread.
-    pub(crate) async fn accept(&self, listener: &TcpListener) -> (TcpStream, Visit) {
+    /// The next connection that is within the limits. Others are closed at once, unread. `make_room` ends an idle
+    /// connection, and says whether there was one.
+    pub(crate) async fn accept(
+        &self,
+        listener: &TcpListener,
+        make_room: impl Fn() -> bool,
+    ) -> (TcpStream, Visit) {
         let mut is_failing = false;
         loop {
             match listener.accept().await {
-                Ok((stream, from)) => match self.admit(from.ip(), clock::steady()) {
-                    Some(visit) => return (stream, visit),
-                    None => _ = self.refused.fetch_add(1, Relaxed),
-                },
+                Ok((stream, from)) => {
+                    while self.sockets.available_permits() == 0 && make_room() {
+                        _ = tokio::time::timeout(limits::EVICTION_WAIT, self.sockets.acquire())
+                            .await;
+                    }
+                    if let Some(visit) = self.admit(from.ip(), clock::steady()) {
+                        return (stream, visit);
+                    }
+                    self.refused.fetch_add(1, Relaxed);
+                    if let Some(visit) = self.admit_for_probes(from.ip()) {
+                        return (stream, visit);
+                    }
+                }
                 Err(error) => {
                     if !std::mem::replace(&mut is_failing, true) {
                         tracing::warn!("cannot accept clients: {error}");
@@ -109,7 +128,7 @@ impl AddressLimiter {
     /// Counts a connection that this node opens for a client.
     pub(crate) fn take_socket(&self) -> Result<OwnedSemaphorePermit, Error> {
         let socket = self.sockets.clone().try_acquire_owned();
-        socket.map_err(|_| ErrorCode::Unavailable.because("this node has too many connections"))
+        socket.map_err(|_| too_many_connections())
     }
 
     fn admit(&self, address: IpAddr, now: Moment) -> Option<Visit> {
@@ -121,6 +140,16 @@ impl AddressLimiter {
         visit.check(now).ok()?;
         visit.charge(now);
         Some(visit)
+    }
+
+    /// A supervisor's address is a trusted one, and strangers must not be able to take its few sockets.
+    fn admit_for_probes(&self, address: IpAddr) -> Option<Visit> {
+        self.is_trusted(address.to_canonical()).then_some(())?;
+        let socket = self.probe_sockets.clone().try_acquire_owned().ok()?;
+        Some(Visit {
+            is_only_for_probes: true,
+            ..Visit::new(None, socket)
+        })
     }
 
     /// Whom to count a request against. Each proxy appends its client, so what comes before the last address that
@@ -154,6 +183,7 @@ impl AddressLimiter {
         let visit = Visit {
             source: client.map_or(Ok(None), |it| self.source(it, clock::steady()))?,
             is_proxy: false,
+            is_only_for_probes: false,
             _socket: connection._socket.clone(),
             unread: connection.unread.clone(),
         };
@@ -168,9 +198,13 @@ impl AddressLimiter {
         self.limits.proxies.iter().any(|it| it.contains(&address))
     }
 
+    fn is_trusted(&self, address: IpAddr) -> bool {
+        self.is_proxy(address) || self.limits.trusted.iter().any(|it| it.contains(&address))
+    }
+
     /// Counts one more connection from an address, unless that is trusted.
     fn source(&self, address: IpAddr, now: Moment) -> Result<Option<Source>, Error> {
-        if self.is_proxy(address) || self.limits.trusted.iter().any(|it| it.contains(&address)) {
+        if self.is_trusted(address) {
             return Ok(None);
         }
         let address = subscriber(address);
@@ -187,6 +221,10 @@ impl AddressLimiter {
     }
 }
 
+pub(crate) fn too_many_connections() -> Error {
+    ErrorCode::Unavailable.because("this node has too many connections")
+}
+
 /// Some proxies add the client's port.
 fn parse_hop(bytes: &[u8]) -> Option<IpAddr> {
     let text = str::from_utf8(bytes).ok()?.trim();
@@ -201,6 +239,7 @@ impl Visit {
         Self {
             source,
             is_proxy: false,
+            is_only_for_probes: false,
             _socket: Arc::new(socket),
             unread: Arc::default(),
         }
@@ -209,6 +248,7 @@ impl Visit {
     /// How long it may sit idle, or take over a request's headers.
     pub(crate) fn header_timeout(&self) -> Duration {
         match self.is_proxy {
+            _ if self.is_only_for_probes => limits::HANDSHAKE_TIMEOUT,
             true => limits::PROXY_IDLE_TIMEOUT,
             false => limits::HEADER_TIMEOUT,
         }

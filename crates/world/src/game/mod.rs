@@ -255,6 +255,15 @@ impl Game {
         }
     }
 
+    pub(crate) fn module_bytes(&self) -> usize {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => 0,
+            Rules::Module(live) | Rules::Restoring(live) => {
+                live.wasm.len() + live.instance.module().prepared_bytes()
+            }
+        }
+    }
+
     pub(crate) fn touched_memory_bytes(&self) -> usize {
         match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,

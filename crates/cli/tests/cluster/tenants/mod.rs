@@ -17,6 +17,7 @@ mod memory;
 mod modules;
 mod reads;
 mod receipts;
+mod uncounted;
 mod watching;
 
 use reprise_harness::Response;

@@ -3,6 +3,7 @@
 
 mod access;
 mod answers;
+mod archive_end;
 mod bodies;
 mod client_cookie;
 mod console;
@@ -13,6 +14,7 @@ mod matches;
 mod node_links;
 mod options;
 mod outside;
+mod places;
 mod probes;
 mod reader_tokens;
 mod restoration;
@@ -42,21 +44,23 @@ use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce, wire};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, oneshot};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
 use self::answers::Answers;
 pub(crate) use self::answers::{Caller, Charge, Unread};
+pub use self::archive_end::ArchiveEnd;
 use self::bodies::{Bodies, Body};
 pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::console::{Historian, HistoryRequest};
+use self::places::{Place, Places};
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
 use self::upgrade::Handshake;
-use crate::front::address_limiter::{AddressLimiter, Visit};
+use crate::front::address_limiter::{AddressLimiter, Visit, too_many_connections};
 use crate::front::clients::{Answer, Asked, Mail};
 use crate::front::metrics::Gauges;
 use crate::front::postgres;
@@ -75,6 +79,8 @@ pub(crate) type Pass = OwnedRwLockReadGuard<()>;
 enum Route {
     Probe(Probe),
     ReaderTokens(Option<String>),
+    /// A world's name and nonce.
+    ArchiveEnd((String, u64)),
     /// One of the console's files.
     File(HttpResponse),
     History(Box<HistoryRequest>),
@@ -141,11 +147,12 @@ impl Front {
     }
 
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
+        let places = Places::new(limits::MAX_HTTP_CONNECTIONS);
         loop {
             let arrival = async {
-                let place = places.clone().acquire_owned().await;
-                (place, self.address_limiter.accept(&listener).await)
+                let make_room = || places.close_idlest();
+                let accepted = self.address_limiter.accept(&listener, make_room).await;
+                (places.take().await, accepted)
             };
             // Those who have connected already are owed an answer, and closing the port would reset them.
             let (place, (stream, visit)) = tokio::select! {
@@ -157,10 +164,9 @@ impl Front {
             tokio::spawn(async move {
                 // A connection that fails is the client's own affair.
                 tokio::select! {
-                    _ = front.converse(stream, visit.clone()) => {}
+                    _ = front.converse(stream, visit.clone(), &place) => {}
                     () = visit.unread.until_in_the_way() => {}
                 }
-                drop(place);
             });
         }
     }
@@ -190,7 +196,12 @@ impl Front {
         self.tls.as_ref()
     }
 
-    async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) -> io::Result<()> {
+    async fn converse(
+        self: Arc<Self>,
+        stream: TcpStream,
+        visit: Arc<Visit>,
+        place: &Place,
+    ) -> io::Result<()> {
         let (deadline, mut first) = (Instant::now() + limits::HANDSHAKE_TIMEOUT, [1]);
         stream.set_nodelay(true)?;
         // Hyper would keep an answer for ever for a client that does not read it.
@@ -198,6 +209,7 @@ impl Front {
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::UNREAD_TIMEOUT))?;
         timeout_at(deadline, stream.peek(&mut first)).await??;
         let stream = match (first, &self.tls) {
+            ([postgres::FIRST_BYTE], _) if visit.is_only_for_probes => return Ok(()),
             ([postgres::FIRST_BYTE], _) => {
                 return postgres::converse(&self, stream, &visit, deadline).await;
             }
@@ -206,16 +218,25 @@ impl Front {
         };
 
         let service = service_fn(|request: HttpRequest| async {
-            let mut response = self.answer_or_forward(request, &visit).await;
-            if self.closing.is_cancelled() {
+            place.set_idle(false);
+            let mut response = match visit.is_only_for_probes && Probe::of(&request).is_none() {
+                true => refusal(too_many_connections()).map(EitherBody::Left),
+                false => self.answer_or_forward(request, &visit).await,
+            };
+            place.set_idle(true);
+            let is_closing = self.closing.is_cancelled();
+            if is_closing || visit.is_only_for_probes || place.is_wanted() {
                 let close = HeaderValue::from_static("close");
                 response.headers_mut().entry(CONNECTION).or_insert(close);
+            }
+            if is_closing {
                 response
                     .headers_mut()
                     .insert(node_links::STOPPING, 1.into());
             }
             Ok::<_, Infallible>(response)
         });
+        place.set_idle(true);
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
         builder.header_read_timeout(visit.header_timeout());
@@ -229,6 +250,7 @@ impl Front {
             biased;
             ended = &mut connection => return ended.map_err(io::Error::other),
             () = self.ending.cancelled() => connection.as_mut().graceful_shutdown(),
+            () = place.ending.cancelled() => connection.as_mut().graceful_shutdown(),
         }
         connection.await.map_err(io::Error::other)
     }
@@ -277,6 +299,7 @@ impl Front {
         match route {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
             Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
+            Route::ArchiveEnd(world) => self.archive_end(world, &mut request, visit).await,
             Route::File(response) => Ok(response),
             Route::History(asked) => self.history(*asked, &request, visit).await,
             Route::Connect(handshake) => {
@@ -296,6 +319,9 @@ impl Front {
         }
         if (request.method(), request.uri().path()) == (&hyper::Method::GET, "/v1/reader-tokens") {
             return Ok(Route::ReaderTokens(options::parameter(request, "url")?));
+        }
+        if (request.method(), request.uri().path()) == (&hyper::Method::GET, "/v1/archive-end") {
+            return archive_end::subject(request).map(Route::ArchiveEnd);
         }
         if let Some(response) = console::serve(request) {
             return Ok(Route::File(response));

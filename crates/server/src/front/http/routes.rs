@@ -132,6 +132,10 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             let (world, last) = surveyed_log(http)?;
             RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))
         }
+        ("POST", ["archived"]) => {
+            let (world, entry) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::Archived(world, entry))
+        }
         ("POST", ["cut-back"]) => {
             let (world, last) = surveyed_log(http)?;
             RequestKind::Recover(RecoveryRequest::CutBack(world, last))

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{io, thread};
 
 use parking_lot::{Mutex, MutexGuard};
 use reprise_os::fs::{
@@ -15,7 +15,7 @@ use reprise_os::fs::{
 use reprise_wal::{File, Folder};
 
 use super::shredder::Shredder;
-use crate::limits::FOLDER_CHECK_INTERVAL;
+use crate::limits::{FOLDER_CHECK_INTERVAL, FOUND_FILE_THREADS, LONGEST_WRITEBACK};
 use crate::runtime::code_cache;
 
 const PID_FILE: &str = "pid";
@@ -62,7 +62,33 @@ impl DataFolder {
             held,
             snapshot_names: Mutex::default(),
         };
-        folder.list().map(|_| folder)
+        folder.sync_found_files(&folder.list()?);
+        Ok(folder)
+    }
+
+    /// The folder may have just been copied here, and the node will rely on its files as if it had synced them itself.
+    /// Returns how many it has synced. A failure is only reported, since a full disk must not stop the node here.
+    fn sync_found_files(&self, names: &[String]) -> usize {
+        let is_new = |name: &&String| {
+            fs::metadata(self.path_of(name)).is_ok_and(|it| it.is_file() && may_be_unsynced(&it))
+        };
+        let new = Vec::from_iter(names.iter().filter(is_new));
+        let report = |result: io::Result<()>, name: &str| {
+            let failure = |error: &io::Error| tracing::warn!("cannot sync {name}: {error}");
+            result.inspect_err(failure).is_ok()
+        };
+        let sync = |name: &&&String| report(self.open(name).and_then(|it| it.sync()), name);
+
+        let count = thread::scope(|scope| {
+            let shares = new.chunks(new.len().div_ceil(FOUND_FILE_THREADS).max(1));
+            let threads = shares.map(|share| scope.spawn(|| share.iter().filter(sync).count()));
+            let counts = Vec::from_iter(threads).into_iter().map(|it| it.join());
+            counts.map(|it| it.expect("syncing does not panic")).sum()
+        });
+        if count > 0 {
+            report(self.sync(), "the data folder");
+        }
+        count
     }
 
     /// For a folder that no node is using. None can start on it while this is open.
@@ -113,6 +139,19 @@ impl DataFolder {
         }
         Ok(Box::new(DataFile(file)))
     }
+}
+
+/// A copy may keep the time of a file's contents, but not that of its inode.
+fn may_be_unsynced(file: &fs::Metadata) -> bool {
+    let changed = cfg_select! {
+        unix => {
+            std::time::UNIX_EPOCH.checked_add(std::time::Duration::from_secs(
+                std::os::unix::fs::MetadataExt::ctime(file).unsigned_abs(),
+            ))
+        }
+        _ => file.created().ok(),
+    };
+    (changed.and_then(|it| it.elapsed().ok())).is_none_or(|age| age < LONGEST_WRITEBACK)
 }
 
 fn explain_lock(error: fs::TryLockError) -> io::Error {
@@ -324,6 +363,19 @@ mod tests {
         for name in names {
             assert_eq!(fs::read(path.join(name)).unwrap(), b"theirs");
         }
+    }
+
+    #[test]
+    fn files_that_have_just_been_copied_in_are_synced_however_old_they_look() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(path.path()).unwrap();
+        let names = Vec::from_iter((0..40).map(|it| format!("snapshot-1-{it}")));
+        for name in &names {
+            let file = fs::File::create(path.path().join(name)).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+
+        assert_eq!(folder.sync_found_files(&names), names.len());
     }
 
     #[test]
