@@ -1,16 +1,20 @@
-# B9702. After `node lost --accept-loss`, new messages are reported as delivered and never run
+# B9702. After `node lost --accept-loss`, new messages were reported as delivered and never ran
 
-**Open.** **Found by** the outside check of recovery at 2f4e801e.
+**Found by** the outside check of recovery at 2f4e801e.
 
-**How it shows.** A world pays coin 2 to a world on other nodes. One of its voters is then lost, and another comes back from an older image. `node lost` sees that the archive has more, and offers `--accept-loss` "to go on without those writes".
-With that flag the world goes on. It then pays coin 3, whose outcome is `Delivered`, and the receiver never gets it. The world's position also goes from 32 to 9. If the same loss is accepted by `recover`, the coin arrives and the position leaps.
-On three nodes, the world's next HTTP call has the `Idempotency-Key` of another that was given up, so a service takes it for a repeat.
-While such a world stays idle, the drill and `restore --all` also refuse it: its new branch "should be the last, but an earlier one goes further".
+**How it showed.** A world paid coin 2 to another. One of its voters was then lost, and another came back from an older image. `node lost` saw that the archive had more, and offered `--accept-loss`.
+The world then paid coin 3, whose outcome was `Delivered`, and the receiver never got it. Its position went from 32 to 9, and a new HTTP call had the `Idempotency-Key` of a lost one.
 
-**The promise.** A message runs once, and `Delivered` means that the receiver's reducer committed. The operator gave up earlier writes, and coin 3 came afterwards. Positions only increase, and leap after an accepted loss. It takes two faults, and the command's own advice.
+**Cause.** The flag only silenced the refusal. The voters held an ordinary election, so no era began, and the world used its lost positions and numbers again.
 
-**Cause, as read.** The flag only silences the refusal (`crates/cli/src/recover/lost.rs`). The voters hold an ordinary election, so no era begins, and nothing that `begin_era` does (`crates/world/src/inputs/begin.rs`) is done.
-The outbox keeps its stream and uses the lost numbers again, so the receiver takes new messages for repeats. By the same code, sessions and views outlive the loss.
-A directory that goes on so revokes no token and closes no world again. Those were not run. The command knows which worlds lose writes, so it could have each begin an era.
+**Fix.** A loss is accepted in one way only. Before it declares the node lost, the command tells each such world's voters of the archive's last entry (`POST /v1/archived`).
+That becomes their *floor*, an entry that is known to be committed, just as if a peer's hello had named it. They then neither lead nor vote without it, and the world stops as incomplete.
+The command goes on as `reprise recover --accept-loss` does, for those worlds alone. If that fails, as when some other node does not answer, they stay stopped, and it says so.
 
-**Test.** `operator-6/b9702_node_lost_begins_no_era.py` and `b9702_node_lost_reuses_a_services_key.py`, in `tests/known-bugs`.
+No rule of quorums changes: a floor only withholds votes, and the model already has hellos raise one. If the archive's entry is of a later era than the copies', the floor is put at the end of theirs, so that the next era makes it void.
+
+**Another way.** The forced election could be allowed while a world waits for an absent node. That would have been a new rule of quorums, and a race with the declaration.
+
+**Tests.** `survivors_that_lack_an_archived_entry_go_on_only_in_a_new_era` in `replication`, and `loss_reports::node_lost_has_the_nodes_read_a_store_and_a_loss_that_it_accepts_begins_an_era`.
+
+**Cost.** The command takes three seconds more when it accepts a loss. It then refuses if such a voter runs an earlier release, which cannot be told.

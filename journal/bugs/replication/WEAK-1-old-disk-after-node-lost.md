@@ -11,7 +11,7 @@ have answered, and their best log ends before the archive does, one of their dis
 - Logs are compared by epoch and index, not by time as `recover` does: a longer log may end in entries that were never committed, and nothing needs a replay.
 - Before it refuses, the command asks the nodes again, since a world that has elected a primary meanwhile is rightly ahead of the first answers.
 - A world that lacks a second voter as well is left out. It stops all the same, and `recover` compares it. Otherwise every `recover` would begin with a second `--accept-loss`.
-- An archive that fails, or answers for no world in 20 s, stops nothing, and the command says that it was not compared. So it does for a store that `--archive` or `REPRISE_ARCHIVE` has not named, since that needs the operator's keys.
+- An archive that fails, or answers for no world in 20 s, stops nothing, and the command says that it was not compared. A store that the command has no keys for is [read by the nodes](WARN-7-node-lost-skips-a-store.md). `--accept-loss` [begins an era](B9702-node-lost-begins-no-era.md).
 
 It costs three listings and one segment for each waiting world, 32 worlds at a time, and nothing when no world waits.
 

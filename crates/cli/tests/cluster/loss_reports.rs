@@ -247,6 +247,7 @@ fn after_the_directorys_loss_a_replaced_world_still_marks_its_end_in_the_archive
     let (archive, operator, mut stage) = with_folder("bank");
     open_account(&stage, 1);
     stage.settle();
+    stage.kill_together(&NODES);
     lose_all_but_c(&mut stage);
     forecast(&stage);
     wait_until("the loss to be accepted", || {

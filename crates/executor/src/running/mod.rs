@@ -12,6 +12,7 @@ mod serving;
 mod snapshots;
 mod timer_slack;
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 

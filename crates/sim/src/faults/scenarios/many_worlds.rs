@@ -203,6 +203,14 @@ impl Simulation {
             unwoken > 0,
             "node {restarted} is ready only once it has woken every copy"
         );
+        let has_woken = |it: WorldId| {
+            ![world, WorldId::DIRECTORY].contains(&it) && self.position_at(restarted, it).is_some()
+        };
+        require!(
+            Promise::Upkeep,
+            self.checker.worlds().any(|it| has_woken(it.0)),
+            "node {restarted} is ready, and has not shown that it can load a sleeping world"
+        );
 
         self.glance_until("every copy to have had its turn", |it| {
             (it.checker.worlds()).all(|(world, _)| it.position_at(restarted, world).is_some())
