@@ -110,9 +110,13 @@ template <class Row> struct Condition {
     }
 };
 
+/// Whether a column is the first of an index, and whether that keeps its values unique.
+enum class Index { Absent, Shared, Unique };
+
 /// A column of `Row` that holds a `T`.
 template <class Row, class T> struct Column {
     const char *name;
+    Index index = Index::Absent;
 
     /// With no value, these two ask whether it is null.
     Condition<Row> eq(const T &value) const {
@@ -163,13 +167,24 @@ template <class Row> class Query {
     Query where(const Condition<Row> &condition) const {
         Query next = step("where");
         next.filter = filter ? *filter && condition : condition;
+        if (joined) next.joined->add(condition);
         return next;
     }
 
     /// Keeps the rows that have a partner among another query's, each once.
     template <class Other, class T>
     Query join(const Query<Other> &partners, Column<Row, T> own, Column<Other, T> theirs) const {
-        return step("join").where(own.is("IN (SELECT " + (theirs.sql() + partners.clauses()) + ")"));
+        Query next = step("join").where(own.is("IN (SELECT " + (theirs.sql() + partners.clauses()) + ")"));
+        next.has_subquery = true;
+        next.joined.reset();
+        // A subquery may find only 1,024 values. A join has no such limit, but needs indexes, and repeats a row for each partner.
+        bool is_plain = !has_subquery && !partners.has_subquery && !partners.most;
+        if (is_plain && own.index != Index::Absent && theirs.index == Index::Unique) {
+            std::string table = Shape<Other>::name;
+            next.joined = Joined{" JOIN \"" + table + "\" b ON " + own.sql() + " = " + of_partner(theirs.sql()), filter};
+            if (partners.filter) next.joined->add({of_partner(partners.filter->sql), partners.filter->joiner});
+        }
+        return next;
     }
 
     /// Sorts, after any earlier order. In a view, it only says which rows a limit keeps.
@@ -187,12 +202,25 @@ template <class Row> class Query {
     /// Its rows then keep their order, and are read by this text, with `Client::result`.
     Sql every(Duration gap) const { return Sql(*this) + " EVERY " + std::to_string(gap.microseconds / 1000) + " MS"; }
 
-    operator Sql() const { return "SELECT a.*" + clauses(); }
+    operator Sql() const {
+        // A join has no place for a limit.
+        return "SELECT a.*" + (joined && !most ? clauses(joined->clause, joined->filter) : clauses());
+    }
 
   private:
     template <class> friend class Query;
 
+    /// The same query with a `JOIN` in place of its subquery.
+    struct Joined {
+        Sql clause;
+        std::optional<Condition<Row>> filter;
+
+        void add(const Condition<Row> &condition) { filter = filter ? *filter && condition : condition; }
+    };
+
     std::optional<Condition<Row>> filter;
+    std::optional<Joined> joined;
+    bool has_subquery = false;
     /// It also keeps the problem of a step that came too late.
     Sql order;
     std::optional<std::uint64_t> most;
@@ -210,9 +238,21 @@ template <class Row> class Query {
         return next;
     }
 
-    Sql clauses() const {
-        Sql sql = std::string(" FROM \"") + Shape<Row>::name + "\" a";
-        if (filter) sql += " WHERE " + filter->sql;
+    /// Has each column name the table `b`. Quoted values are left alone.
+    static Sql of_partner(Sql sql) {
+        bool is_quoted = false;
+        for (std::size_t at = 0; at < sql.text.size(); at++) {
+            if (sql.text[at] == '\'') is_quoted = !is_quoted;
+            if (!is_quoted && sql.text.compare(at, 3, "a.\"") == 0) sql.text[at] = 'b';
+        }
+        return sql;
+    }
+
+    Sql clauses() const { return clauses("", filter); }
+
+    Sql clauses(const Sql &join_clause, const std::optional<Condition<Row>> &condition) const {
+        Sql sql = std::string(" FROM \"") + Shape<Row>::name + "\" a" + join_clause;
+        if (condition) sql += " WHERE " + condition->sql;
         return sql + order + (most ? " LIMIT " + std::to_string(*most) : "");
     }
 };

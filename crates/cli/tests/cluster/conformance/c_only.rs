@@ -36,6 +36,35 @@ fn a_cpp_query_that_cannot_be_meant_is_refused_by_name() {
     assert_eq!(Vec::from_iter(reasons.split('|')), expected);
 }
 
+/// A subquery may find only 1,024 values.
+#[test]
+fn a_cpp_join_is_a_subquery_only_where_a_join_would_differ_or_be_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("joins");
+    run(Command::new("g++")
+        .args(["-std=c++17", "-Wall", "-Wextra", "-Wshadow", "-Werror"])
+        .args(
+            [generate("cpp"), repository("sdk/c/include")].map(|it| format!("-I{}", it.display())),
+        )
+        .arg(repository("tests/conformance/cpp/joins.cpp"))
+        .arg("-o")
+        .arg(&program));
+
+    let printed = crate::rig::output(&mut Command::new(program)).unwrap();
+
+    let (joined, others) = printed.split_once('\n').unwrap();
+    assert_eq!(
+        joined,
+        r#"SELECT a.* FROM "label" a JOIN "piece" b ON a."tag" = b."tag" WHERE (b."zone" = 1 OR b."name" = 'it''s a."zone"') AND a."tag" > 2"#
+    );
+    assert!(
+        others
+            .lines()
+            .all(|it| it.contains("IN (SELECT") && !it.contains("JOIN"))
+    );
+    assert_eq!(others.lines().count(), 5);
+}
+
 /// Unreal and Godot are built without exceptions, and the first without RTTI, and with macros that have plain names.
 #[test]
 fn the_bindings_compile_as_an_engine_would_have_them() {
