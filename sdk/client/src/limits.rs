@@ -45,6 +45,8 @@ pub(crate) const MAX_REFUSING: usize = 2;
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long each has to itself, while the client does not know its round trip.
 pub(crate) const FIRST_OPENING_WAIT: Duration = Duration::from_millis(400);
+/// The longest that a socket holds up a try at a node which has not been silent, however slow the network has been.
+pub(crate) const MAX_HEAD_START: Duration = Duration::from_secs(1);
 /// The least that a silent link is given to recover, once another node has said that it reaches that one.
 /// It covers two losses in a row of one packet.
 pub(crate) const RECOVERY_WAIT: Duration = Duration::from_millis(600);

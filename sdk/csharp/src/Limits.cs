@@ -73,6 +73,8 @@ namespace Reprise
         public const double AttemptTimeout = 10000;
         /// <summary>How long each has to itself, while the client does not know its round trip.</summary>
         public const double FirstOpeningWait = 400;
+        /// <summary>The longest that a socket holds up a try at a node which has not been silent, however slow the network has been.</summary>
+        public const double MaxHeadStart = 1000;
         /// <summary>The least that a silent link is given to recover, once another node has said that it reaches that one.</summary>
         public const double RecoveryWait = 600;
         /// <summary>A link that has been in doubt for this long is closed, even if there is nothing to replace it with.</summary>

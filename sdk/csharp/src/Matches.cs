@@ -58,8 +58,8 @@ namespace Reprise
             private readonly Options template;
             private readonly string path;
             private readonly CancellationTokenSource stop = new CancellationTokenSource();
-            /// <summary>Those that are out, each with its node.</summary>
-            private readonly Dictionary<Task, string> probes = new Dictionary<Task, string>();
+            /// <summary>Those that are out.</summary>
+            private readonly List<Probe> probes = new List<Probe>();
             /// <summary>The nodes that have none.</summary>
             private readonly List<string> idle;
 
@@ -69,7 +69,7 @@ namespace Reprise
                 if (wrong != null)
                     throw new RepriseException(ErrorCode.Malformed, $"`{wrong}` is not a node's URL, such as http://127.0.0.1:7001");
                 this.template = template;
-                path = $"worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}";
+                path = $"v1/worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}";
                 idle = template.Nodes.OrderBy(_ => Guid.NewGuid()).ToList();
             }
 
@@ -83,23 +83,25 @@ namespace Reprise
                 {
                     if (untried.Count > 0)
                     {
-                        probes.Add(Exit.WaitsFor(Probe(untried.Peek())), untried.Dequeue());
+                        // A lone node needs no probe, since there is no other to ask.
+                        probes.Add(template.Nodes.Count > 1 ? Probe.Of(untried.Dequeue()) : new Probe { Node = untried.Dequeue() });
                         unanswered++;
                     }
                     var wait = unanswered < Limits.MaxUnanswered ? Limits.FirstOpeningWait : Math.Min(Clock.ElapsedMilliseconds, RequestTimeoutMs);
                     var late = Task.Delay(untried.Count + idle.Count > 0 ? (int)wait : Timeout.Infinite, stop.Token);
-                    var probe = await Task.WhenAny(probes.Keys.Concat(new[] { late }));
+                    var probe = await Task.WhenAny(probes.Select(it => it.Ended).Concat(new[] { late }));
                     if (probe == late && untried.Count == 0) break;
                     if (probe == late) continue;
 
-                    var node = probes[probe];
-                    probes.Remove(probe);
+                    var place = probes.FindIndex(it => it.Ended == probe);
+                    var node = probes[place].Node;
+                    probes.RemoveAt(place);
                     idle.Add(node);
                     unanswered = 0;
                     try
                     {
                         await probe;
-                        return Read(await Send(node, "PUT", path, template.Token), node, template);
+                        return Read(await Send(node, "PUT", path, template.Token, stop.Token), node, template);
                     }
                     catch (RepriseException error) when (error.IsTransient)
                     {
@@ -109,40 +111,77 @@ namespace Reprise
                 throw last;
             }
 
-            /// <summary>A lone node needs none, since there is no other to ask.</summary>
-            private async Task Probe(string node)
+            public void Dispose()
             {
-                // Looking up a name may block.
-                if (template.Nodes.Count > 1) await Task.Run(() => Send(node, "GET", "alive", null));
+                stop.Cancel();
+                foreach (var probe in probes) probe.Release();
             }
+        }
 
-            private async Task<string> Send(string node, string method, string route, string token)
+        /// <summary>Finds out whether a node is silent. It asks for its root, since that does not count against an address's arrivals.</summary>
+        private sealed class Probe
+        {
+            /// <summary>All the matches that are being made share one probe of a node, so that a stall adds no work for each.</summary>
+            private static readonly Dictionary<string, Probe> Shared = new Dictionary<string, Probe>();
+
+            public string Node;
+            public Task Ended = Task.FromResult(true);
+
+            private readonly CancellationTokenSource stop = new CancellationTokenSource();
+            private int users;
+
+            /// <summary>It must be released, unless it has ended.</summary>
+            public static Probe Of(string node)
             {
-                var request = WebRequest.CreateHttp($"{Regex.Replace(node, "^ws", "http").TrimEnd('/')}/v1/{route}");
-                request.Method = method;
-                if (method == "PUT") request.ContentLength = 0;
-                request.AllowAutoRedirect = false;
-                request.Proxy = null;
-                if (!string.IsNullOrEmpty(token)) request.Headers["Authorization"] = $"Bearer {token}";
-                using (var limit = CancellationTokenSource.CreateLinkedTokenSource(stop.Token))
-                using (limit.Token.Register(request.Abort))
+                lock (Shared)
                 {
-                    limit.CancelAfter(RequestTimeoutMs);
-                    try
+                    if (!Shared.TryGetValue(node, out var probe) || probe.Ended.IsCompleted)
                     {
-                        using (var response = await ResponseTo(request))
-                        using (var reader = new StreamReader(response.GetResponseStream()))
-                            return await reader.ReadToEndAsync();
+                        var fresh = Shared[node] = probe = new Probe { Node = node };
+                        // Looking up a name may block.
+                        fresh.Ended = Exit.WaitsFor(Task.Run(() => Send(node, "GET", "", null, fresh.stop.Token)));
                     }
-                    catch (Exception error) when (error is WebException || error is IOException || limit.IsCancellationRequested)
-                    {
-                        var problem = limit.IsCancellationRequested ? "it did not answer" : error.Message;
-                        throw new RepriseException(ErrorCode.Unavailable, $"{node} made no match: {problem}");
-                    }
+                    probe.users++;
+                    return probe;
                 }
             }
 
-            public void Dispose() => stop.Cancel();
+            /// <summary>One that no one waits for would hold up the process's exit.</summary>
+            public void Release()
+            {
+                lock (Shared)
+                {
+                    if (--users > 0 || Ended.IsCompleted) return;
+                    Shared.Remove(Node);
+                }
+                stop.Cancel();
+            }
+        }
+
+        private static async Task<string> Send(string node, string method, string route, string token, CancellationToken stop)
+        {
+            var request = WebRequest.CreateHttp($"{Regex.Replace(node, "^ws", "http").TrimEnd('/')}/{route}");
+            request.Method = method;
+            if (method == "PUT") request.ContentLength = 0;
+            request.AllowAutoRedirect = false;
+            request.Proxy = null;
+            if (!string.IsNullOrEmpty(token)) request.Headers["Authorization"] = $"Bearer {token}";
+            using (var limit = CancellationTokenSource.CreateLinkedTokenSource(stop))
+            using (limit.Token.Register(request.Abort))
+            {
+                limit.CancelAfter(RequestTimeoutMs);
+                try
+                {
+                    using (var response = await ResponseTo(request))
+                    using (var reader = new StreamReader(response.GetResponseStream()))
+                        return await reader.ReadToEndAsync();
+                }
+                catch (Exception error) when (error is WebException || error is IOException || limit.IsCancellationRequested)
+                {
+                    var problem = limit.IsCancellationRequested ? "it did not answer" : error.Message;
+                    throw new RepriseException(ErrorCode.Unavailable, $"{node} made no match: {problem}");
+                }
+            }
         }
 
         private static async Task<WebResponse> ResponseTo(WebRequest request)

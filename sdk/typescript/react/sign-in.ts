@@ -14,7 +14,7 @@ const RETRY_MS = 1000;
 const MAX_RETRY_MS = 4000;
 /** How long a page waits for its function as it loads or leaves, or while that fails. */
 const PATIENCE_MS = 3000;
-/** How long an answer that is needed is awaited before the function is asked again. A late one still counts. */
+/** How long calls wait for a function's answer before it is asked again. A late one still counts. */
 const ANSWER_MS = 10_000;
 
 /** The calls that were made while one function was the newest. */
@@ -112,7 +112,7 @@ export class SignIn {
     });
     while (this.#isWatching) {
       const failed = this.refresh().then(give, () => soon(given, RETRY_MS));
-      const token = await soon(Promise.race([given, failed]), ANSWER_MS);
+      const token = await soon(Promise.race([given, failed]));
       if (typeof token === "string") return token;
     }
     return undefined;

@@ -53,6 +53,8 @@ export const MAX_REFUSING = 2;
 export const ATTEMPT_TIMEOUT_MS = 10_000;
 /** How long each has to itself, while the client does not know its round trip. */
 export const FIRST_OPENING_WAIT_MS = 400;
+/** The longest that a socket holds up a try at a node which has not been silent, however slow the network has been. */
+export const MAX_HEAD_START_MS = 1000;
 /** The least that a silent link is given to recover, once another node has said that it reaches that one. */
 export const RECOVERY_WAIT_MS = 600;
 /** A link that has been in doubt for this long is closed, even if there is nothing to replace it with. */

@@ -6,7 +6,7 @@
 import { ERROR_CODES, RepriseError } from "./errors.js";
 import { FIRST_OPENING_WAIT_MS, MAX_UNANSWERED } from "./limits.js";
 import { socketUrl } from "./session/link.js";
-import { aliveUrl } from "./session/probes.js";
+import { rootUrl } from "./session/probes.js";
 
 /** Longer than a node takes to answer that it does not know. */
 const REQUEST_TIMEOUT_MS = 7000;
@@ -60,15 +60,26 @@ export async function createMatch(options: MatchOptions): Promise<Match> {
 
 interface Probed {
   probe: Probe;
-  /** Why the node could not be reached, unless it could. */
+  /** What to say of the node, if it has been silent. */
   failure: Answer | undefined;
 }
 
-/** Finds out whether anything answers at a node's address. */
+/** Finds out whether a node is silent. It asks for a node's root, since that does not count against an address's arrivals. */
 class Probe {
+  /** All the matches that are being made share one probe of a node, so that a stall adds no work for each. */
+  static readonly #shared = new Map<string, Probe>();
+
   readonly node: string;
   readonly ended: Promise<Probed>;
   readonly #controller = new AbortController();
+  #users = 0;
+
+  /** It must be released. */
+  static of(node: string, isNeeded: boolean): Probe {
+    const probe = (isNeeded && Probe.#shared.get(node)) || new Probe(node, isNeeded);
+    probe.#users++;
+    return probe;
+  }
 
   constructor(node: string, isNeeded: boolean) {
     this.node = node;
@@ -77,22 +88,31 @@ class Probe {
 
   async #send(isNeeded: boolean): Promise<Answer | undefined> {
     if (!isNeeded) return undefined;
+    Probe.#shared.set(this.node, this);
     const { signal } = this.#controller;
-    const timer = setTimeout(() => this.stop(), REQUEST_TIMEOUT_MS);
+    const timer = setTimeout(() => this.#controller.abort(), REQUEST_TIMEOUT_MS);
     try {
-      const request = { mode: "no-cors", credentials: "omit", cache: "no-store", signal } as const;
+      const request = { redirect: "manual", cache: "no-store", signal } as const;
       // Once the answer has been read, its connection can be used again.
-      await (await fetch(aliveUrl(this.node), request)).arrayBuffer();
+      await (await fetch(rootUrl(this.node), request)).arrayBuffer();
       return undefined;
     } catch (problem) {
-      return unreached(this.node, problem);
+      // A browser does not say whether it has blocked an answer, so only the request itself can tell.
+      return signal.aborted ? unreached(this.node, problem) : undefined;
     } finally {
       clearTimeout(timer);
+      this.#retire();
     }
   }
 
-  stop(): void {
-    this.#controller.abort();
+  /** One that no one waits for would keep a process from ending. */
+  release(): void {
+    if (--this.#users === 0 && this.#retire()) this.#controller.abort();
+  }
+
+  /** Returns whether it was still out. */
+  #retire(): boolean {
+    return Probe.#shared.get(this.node) === this && Probe.#shared.delete(this.node);
   }
 }
 
@@ -105,7 +125,7 @@ class Search {
 
   constructor(options: MatchOptions) {
     this.#options = options;
-    for (const node of options.nodes) {
+    for (const node of new Set(options.nodes)) {
       socketUrl(node, options.template);
       this.#idle.splice(Math.floor(Math.random() * (this.#idle.length + 1)), 0, node);
     }
@@ -119,7 +139,7 @@ class Search {
     for (let unanswered = 0; untried.length + this.#probes.size > 0;) {
       for (const node of untried.splice(0, 1)) {
         // A lone node needs no probe, since there is no other to ask.
-        this.#probes.add(new Probe(node, nodes.length > 1));
+        this.#probes.add(Probe.of(node, nodes.length > 1));
         unanswered++;
       }
       const age = Math.min(performance.now() - this.began, REQUEST_TIMEOUT_MS);
@@ -160,7 +180,7 @@ class Search {
   }
 
   stop(): void {
-    for (const probe of this.#probes) probe.stop();
+    for (const probe of this.#probes) probe.release();
   }
 }
 

@@ -18,7 +18,10 @@ globalThis.MessageChannel = class extends MessageChannel {
     channels.push(this);
   }
 };
-afterEach(() => {
+// A page that is left open goes on asking a function that never answers.
+const roots = [];
+afterEach(async () => {
+  for (const root of roots.splice(0)) await act(async () => root.unmount());
   for (const channel of channels) channel.port1.close();
 });
 
@@ -97,6 +100,7 @@ function mount() {
   });
   const ownerDocument = { nodeType: 9, addEventListener() {} };
   const root = createRoot({ nodeType: 1, tagName: "DIV", ownerDocument, addEventListener() {} });
+  roots.push(root);
   let world;
   function Page(options) {
     ({ world } = useWorld(FakeWorld, options));

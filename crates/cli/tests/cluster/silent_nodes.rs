@@ -62,8 +62,9 @@ fn no_client_asks_a_silent_node_for_a_match() {
     }
 
     let requests = String::from_iter(silent.iter().map(SilentNode::requests));
-    assert!(!requests.contains("PUT"), "{requests}");
-    assert_says(requests, "GET /v1/alive");
+    // That includes `/v1/alive`, which would count as an arrival of the client's address.
+    assert!(!requests.contains("/v1/"), "{requests}");
+    assert_says(requests, "GET / ");
 }
 
 const CONFIRMED: &str = r#"{"nonce":"0000000000000001","affected":[1],"position":7}"#;
@@ -75,9 +76,8 @@ fn command_at(urls: &[String], words: &[&str]) -> Command {
     command
 }
 
-#[test]
-fn the_command_asks_the_next_node_while_it_still_waits_for_a_silent_one() {
-    // The first node answers its probe once the second has been sent one, and the second never does.
+/// The first of three nodes answers its probe once the second has been sent one, and the second never does.
+fn is_the_last_node_left_alone() -> bool {
     let is_second_probed = Arc::new(AtomicBool::new(false));
     let seen = is_second_probed.clone();
     let first = pretend(move |_| {
@@ -94,13 +94,19 @@ fn the_command_asks_the_next_node_while_it_still_waits_for_a_silent_one() {
         _ = note.send(head.to_owned());
         (200, CONFIRMED)
     });
-    let urls = [first, second, last];
 
+    output(&mut command_at(
+        &[first, second, last],
+        &["call", "transfer"],
+    ))
+    .unwrap();
+    heard.try_iter().count() == 0
+}
+
+#[test]
+fn the_command_asks_the_next_node_while_it_still_waits_for_a_silent_one() {
     // A busy machine may miss the head start, but one node at a time always ends at the last.
-    wait_until("the first node to be chosen", || {
-        output(&mut command_at(&urls, &["call", "transfer"])).unwrap();
-        heard.try_iter().count() == 0
-    });
+    wait_until("the first node to be chosen", is_the_last_node_left_alone);
 }
 
 #[test]

@@ -3,10 +3,13 @@
 //! A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
 //! is a cheap probe that is sent to one node after another, and the first to answer that is asked.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use reprise_tls::{Address, Trust};
 use reprise_types::{Error, ErrorCode};
@@ -69,6 +72,13 @@ impl Match {
 /// A node, and an agent with a connection to it, unless it could not be reached.
 type Probed = (String, Result<Agent, Error>);
 
+/// A node's URL, and who may vouch for it.
+type Target = (String, Option<PathBuf>);
+
+/// All the matches that are being made share one probe of a node, so that a stall adds no work for each.
+static AWAITED_PROBES: Mutex<BTreeMap<Target, Vec<mpsc::Sender<Probed>>>> =
+    Mutex::new(BTreeMap::new());
+
 struct Search {
     config: Config,
     path: String,
@@ -125,22 +135,33 @@ impl Search {
         Err(last)
     }
 
-    /// A lone node needs none, since there is no other to ask.
+    /// It asks for a node's root, since that does not count against an address's arrivals.
+    /// A lone node needs no probe, since there is no other to ask.
     #[expect(
         clippy::disallowed_methods,
         reason = "a runtime that stops would wait for a task that blocks"
     )]
     fn probe(&self, node: String) {
-        let (config, reporter) = (self.config.clone(), self.reporter.clone());
+        if self.config.nodes.len() == 1 {
+            let agent = agent_for(self.config.authority.as_deref(), &node);
+            return drop(self.reporter.send((node, agent)));
+        }
+        let target = (node, self.config.authority.clone());
+        let mut awaited = AWAITED_PROBES.lock();
+        let waiting = awaited.entry(target.clone()).or_default();
+        waiting.push(self.reporter.clone());
+        if waiting.len() > 1 {
+            return;
+        }
         thread::spawn(move || {
-            let agent = agent_for(&config, &node).and_then(|agent| {
-                if config.nodes.len() > 1 {
-                    read(agent.get(url_at(&node, "v1/alive")).call(), &node)?;
-                }
-                Ok(agent)
-            });
-            // The match may have been made meanwhile.
-            drop(reporter.send((node, agent)));
+            let (node, authority) = &target;
+            let agent = agent_for(authority.as_deref(), node)
+                .and_then(|agent| read(agent.get(url_at(node, "")).call(), node).map(|_| agent));
+            let waiting = AWAITED_PROBES.lock().remove(&target);
+            for reporter in waiting.into_iter().flatten() {
+                // Its match may have been made meanwhile.
+                drop(reporter.send((node.clone(), agent.clone())));
+            }
         });
     }
 }
@@ -164,9 +185,9 @@ fn url_at(node: &str, path: &str) -> String {
     )
 }
 
-fn agent_for(config: &Config, node: &str) -> Result<Agent, Error> {
+fn agent_for(authority: Option<&Path>, node: &str) -> Result<Agent, Error> {
     let url = url_at(node, "");
-    let trust = Trust::new((config.authority.as_deref()).filter(|_| url.starts_with("https:")));
+    let trust = Trust::new(authority.filter(|_| url.starts_with("https:")));
     let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
     let agent = Agent::config_builder()
         .tls_config(trust.for_http(&url))

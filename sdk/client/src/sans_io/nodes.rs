@@ -19,8 +19,8 @@ use super::asked_pause;
 use super::link::Link;
 use crate::limits::{
     BACKOFF, BACKOFF_DIVISOR, FAILURE_REMEMBERED, FIRST_DECLINE, FRONT_DOOR_TRIES,
-    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, MAX_HOLD, MAX_UNANSWERED, PRESENCE,
-    PROMPT_TRIES, SHUNNED, STRANGER_WAIT,
+    MAX_BACKOFF_WHILE_PRESENT, MAX_DECLINE_DOUBLINGS, MAX_HEAD_START, MAX_HOLD, MAX_UNANSWERED,
+    PRESENCE, PROMPT_TRIES, SHUNNED, STRANGER_WAIT,
 };
 
 /// Every node that the client knows of.
@@ -252,16 +252,19 @@ impl Nodes {
         let strangers_turn = hold_ends.max(Some(search.informed_at + STRANGER_WAIT));
         let must_await_turn = search.exempt != Exempt::All && self.is_stranger(node);
 
+        // The nodes' own URLs may lead nowhere, so they never hold up a front door.
+        let is_door = self.front_door.as_ref() == Some(&node.url);
+        let mut ahead = (sockets.attempts.iter()).filter(|it| !is_door || it.url == node.url);
         // A client that no node answers suspects itself, or a crowd, and slows down.
         let is_repeat = node.reach == Reach::Silent || sockets.lead_to(&node.url);
         let paced_until = if is_repeat || search.unanswered >= MAX_UNANSWERED {
-            sockets.attempts.last().map(|newest| {
+            ahead.next_back().map(|newest| {
                 let grown = self.searched_for(newest.dialled_at).min(BACKOFF.1);
                 newest.dialled_at + grown.max(sockets.head_start)
             })
         } else {
-            let newest = sockets.attempts.iter().rfind(|it| !it.is_repeat);
-            newest.map(|it| it.dialled_at + sockets.head_start)
+            let newest = ahead.rfind(|it| !it.is_repeat);
+            newest.map(|it| it.dialled_at + sockets.head_start.min(MAX_HEAD_START))
         };
 
         (node.rests_until.max(paced_until))

@@ -221,6 +221,22 @@ fn a_player_is_back_within_a_second_of_their_world_however_long_a_reboot_takes()
 }
 
 #[test]
+fn false_alarms_do_not_give_a_silent_node_a_head_start_of_over_a_second() {
+    for serving in ["b", "c"] {
+        let mut fleet = Fleet::playing();
+        for conduct in [Holds, Serves, Holds, Serves] {
+            fleet.run(500, |url| if url == "a" { conduct } else { Silent });
+        }
+        fleet.stage.core.handle_closed(fleet.stage.link.unwrap());
+        fleet.stage.poll();
+
+        let conduct = |url: &str| if url == serving { Serves } else { Silent };
+
+        assert!(fleet.time_to_enter(conduct, serving) <= 1000 + 3 * STEP_MS);
+    }
+}
+
+#[test]
 fn a_newcomer_whose_first_four_nodes_are_silent_is_in_within_two_seconds() {
     let mut fleet = Fleet::new(&FLEET);
     let mut lost = Vec::new();
@@ -284,6 +300,18 @@ fn a_lone_url_that_is_silent_does_not_keep_a_player_from_the_nodes_own() {
         let conduct = |url: &str| if url == serving { Serves } else { Silent };
 
         assert!(fleet.time_to_enter(conduct, serving) <= 2000);
+    }
+}
+
+#[test]
+fn nodes_that_cannot_be_reached_do_not_take_the_turns_of_a_silent_proxy() {
+    let mut fleet = Fleet::new(&["z"]);
+    fleet.time_to_enter(|_| Serves, "z");
+
+    for _ in 0..10 {
+        let before = fleet.dials_to(&["z"]);
+        fleet.run(4000, |_| Silent);
+        assert!(fleet.dials_to(&["z"]) > before, "{:?}", fleet.stage.dialled);
     }
 }
 

@@ -156,10 +156,13 @@ namespace Reprise
 
             // A client that no node answers suspects itself, or a crowd, and slows down.
             var isSlow = node.Reach == Reach.Silent || sockets.LeadTo(node) || unanswered >= Limits.MaxUnanswered;
-            var ahead = sockets.Attempts.LastOrDefault(it => isSlow || !it.IsRepeat);
+            // The nodes' own URLs may lead nowhere, so they never hold up a front door.
+            var ahead = sockets.Attempts.LastOrDefault(it => (isSlow || !it.IsRepeat) && (node != frontDoor || it.Node == node));
             if (ahead == null) return due;
-            var grown = isSlow ? Math.Min(SearchedFor(ahead.DialledAt), Limits.MaxBackoff) : 0;
-            return Math.Max(due, ahead.DialledAt + Math.Max(grown, sockets.HeadStart));
+            var wait = isSlow
+                ? Math.Max(Math.Min(SearchedFor(ahead.DialledAt), Limits.MaxBackoff), sockets.HeadStart)
+                : Math.Min(sockets.HeadStart, Limits.MaxHeadStart);
+            return Math.Max(due, ahead.DialledAt + wait);
         }
 
         public void Welcomed(Node node, IReadOnlyList<string> urls)

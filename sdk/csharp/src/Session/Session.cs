@@ -153,12 +153,12 @@ namespace Reprise
                 attempt.Phase = Phase.Open;
                 attempt.OpenedAt = Now;
                 nodes.Reached(attempt.Node);
-            }
-            if (state == SocketState.Open && link == null)
-            {
-                MoveTo(attempt);
-                Hear(attempt);
-                return;
+                if (link == null)
+                {
+                    MoveTo(attempt);
+                    Hear(attempt);
+                    return;
+                }
             }
 
             RepriseException refusal;

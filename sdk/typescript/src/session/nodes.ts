@@ -19,6 +19,7 @@ import {
   MAX_BACKOFF_MS,
   MAX_BACKOFF_WHILE_PRESENT_MS,
   MAX_DECLINE_MS,
+  MAX_HEAD_START_MS,
   MAX_HOLD_MS,
   MAX_UNANSWERED,
   PRESENCE_MS,
@@ -215,13 +216,18 @@ export class Nodes {
 
     // A client that no node answers suspects itself, or a crowd, and slows down.
     const isSlow = node.reach === "silent" || leadTo(sockets, node) || unanswered >= MAX_UNANSWERED;
-    const ahead = sockets.attempts.filter((it) => isSlow || !it.isRepeat);
+    // The nodes' own URLs may lead nowhere, so they never hold up a front door.
+    const ahead = sockets.attempts.filter(
+      (it) => (isSlow || !it.isRepeat) && (node !== this.#frontDoor || it.node === node),
+    );
     const dialledAt = ahead[ahead.length - 1]?.dialledAt ?? -Infinity;
-    const grown = isSlow ? Math.min(this.searchedFor(dialledAt), MAX_BACKOFF_MS) : 0;
+    const wait = isSlow
+      ? Math.max(Math.min(this.searchedFor(dialledAt), MAX_BACKOFF_MS), sockets.headStart)
+      : Math.min(sockets.headStart, MAX_HEAD_START_MS);
 
     return Math.max(
       node.restsUntil,
-      dialledAt + Math.max(grown, sockets.headStart),
+      dialledAt + wait,
       node.isTried || !isExempt ? backoffUntil : -Infinity,
       exempt !== "all" && this.#isStranger(node) ? strangersTurn : -Infinity,
     );

@@ -8,8 +8,8 @@ const UNPROBED_OPENING_MS = 5000;
 
 const failedAt = new WeakMap<Node, number>();
 
-export function aliveUrl(node: string): string {
-  return `${node.replace(/^ws/, "http").replace(/\/+$/, "")}/v1/alive`;
+export function rootUrl(node: string): string {
+  return `${node.replace(/^ws/, "http").replace(/\/+$/, "")}/`;
 }
 
 export function noteFailedOpening(node: Node): void {
@@ -20,7 +20,7 @@ export function noteFailedOpening(node: Node): void {
 export function probeBeforeOpening(node: Node): Promise<boolean> | undefined {
   if (performance.now() >= (failedAt.get(node) ?? -Infinity) + UNPROBED_OPENING_MS) return;
   const signal = AbortSignal.timeout(UNPROBED_OPENING_MS);
-  return fetch(aliveUrl(node.url), { mode: "no-cors", cache: "no-store", signal }).then(
+  return fetch(`${rootUrl(node.url)}v1/alive`, { cache: "no-store", signal }).then(
     () => true,
     () => false,
   );

@@ -175,7 +175,15 @@ fn a_typescript_module_names_its_types_and_refusals_too() {
 #[test]
 fn the_unit_tests_of_the_typescript_client_and_its_hooks_pass() {
     let folder = tempfile::tempdir().unwrap();
-    for name in ["cache", "hooks", "prediction", "query", "renewal", "rows"] {
+    for name in [
+        "cache",
+        "hooks",
+        "matches",
+        "prediction",
+        "query",
+        "renewal",
+        "rows",
+    ] {
         let bundle = folder.path().join(format!("{name}.cjs"));
         run(Command::new(repository("node_modules/.bin/esbuild"))
             .arg(repository(&format!("sdk/typescript/tests/{name}.test.js")))
