@@ -264,7 +264,7 @@ export interface Options {
 	world: string;
 	/** A player's token, or an administrator's. If it is missing or empty, the client is a new guest. */
 	token?: string | null | undefined;
-	/** Gives a fresh token when the one in use is refused. If it throws, it is called again. */
+	/** Gives a fresh token when the one in use is refused. If it throws or takes ten seconds, it is called again. */
 	refreshToken?: (() => string | Promise<string>) | undefined;
 	/** Whether to use the other nodes that these name, too. It does unless told not to. */
 	discover?: boolean;
