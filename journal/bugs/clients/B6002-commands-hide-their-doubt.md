@@ -12,7 +12,8 @@
 **Fix.** A request that writes carries how it can be repeated, and the one place that sends requests adds that to any error that leaves it in doubt (`cli/src/api/doubt.rs`).
 A `PUT` or a `DELETE` can simply be run again. So can a publish (UPG-7), and orders about failed timers and messages. `call` and `sql` print their key, and `sql` now takes `--key`. `token issue` and `failover` say what to look at.
 
-**Not covered.** A command that is interrupted while it waits prints nothing, so its key is lost unless it was given one.
+**Interruptions.** At first a command that was interrupted while it waited printed nothing, so its key was lost. Now `call` and `sql` print it on SIGINT or SIGTERM, and then end by that signal, so that a script's loop stops too (`cli/src/api/interruption.rs`).
+SIGKILL or a closed terminal still loses it. `a_write_that_is_interrupted_prints_its_key` was seen to fail.
 
 **Tests.** In `in_doubt`: `every_command_whose_write_is_in_doubt_…` and the three after it. The same commands were run by hand against a silent node, with the last release's binary and with this one.
 

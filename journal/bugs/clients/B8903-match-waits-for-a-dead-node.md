@@ -6,8 +6,8 @@
 
 **Cause.** Nodes were asked one at a time, under the whole request's time-out. A round that had met a dead node was also never repeated.
 
-**Fix.** Each client probes `/v1/alive` at one node after another, 400 ms apart, and asks the first that answers. Rounds are repeated for ten seconds, and do not wait for silent nodes. The [decision](../../decisions/silent-nodes.md) says why it is not the request that is sent twice.
-The slowest of the same matches that were asked for after the death took 0.6 s.
+**Fix.** Each client probes one node after another, 400 ms apart, and asks the first that answers. Rounds are repeated for ten seconds, and do not wait for silent nodes. The [decision](../../decisions/silent-nodes.md) says why it is not the request that is sent twice.
+The slowest of the same matches that were asked for after the death took 0.6 s. The probes' first form caused [B9941](B9941-match-on-an-isolated-page.md), [B9942](B9942-probes-use-up-arrivals.md) and [B9943](B9943-probes-feed-an-overload.md).
 
 **Test.** `no_client_asks_a_silent_node_for_a_match`, for Rust, TypeScript and C#.
 

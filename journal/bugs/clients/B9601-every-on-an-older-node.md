@@ -1,6 +1,6 @@
 # B9601. In a rolling upgrade, one query with `EVERY` costs a client its whole view, for good
 
-**Open.** Found by the recorded check of clients at 2f4e801e.
+**Found by** the recorded check of clients at 2f4e801e.
 
 **How it showed.** One node of three runs this release, and two run f116f0ee. A client on the upgraded node watches a table, its events and one query with `EVERY`, which that node accepts although the cluster is at revision 7.
 The node is restarted, and the client moves to an older one. Its tables are emptied, and it is told that its view is lost, with `bad_query`: "expected the end of the query, but found `100`".
@@ -14,6 +14,9 @@ The changelog tells a studio to generate bindings again, and nowhere to keep new
 An older node refuses the restoration as a whole, with a final error and no `Spoilt`. Each client then forgets all its queries (`abandon` in `sdk/client/src/sans_io/view.rs`, and its likes), and asks no other node.
 `EXISTS` and `COUNT` subqueries are new too, and an invitation or a node's going back moves a client just as a restart does.
 
-**A fix to try.** Refuse new forms of live query until revision 8, as modules' are refused. Or have a client take a final refusal from a node that has not sent `Speaks` as a reason to try another, if a newer one had accepted that view.
+**Fix.** If a newer node has accepted a view, each client takes an older node's `bad_query` for a passing refusal. So it keeps its queries, asks again each second, and tries another node after three.
+Refusing the new forms until revision 8 would not have helped, since nodes of 2f4e801e accept them.
 
-**Script.** `tests/known-bugs/record-6/every_on_an_older_node.py`, which needs `$REPRISE_OLD`.
+**Test.** `a_view_that_an_older_node_does_not_understand_is_taken_to_another`, which was seen to fail, and is replayed in TypeScript and C#.
+
+**Cost.** The whole view stands still until the client reaches an upgraded node, since the older one does not name the query. The game hears that it is lost after ten seconds only if a verdict waits for it.
