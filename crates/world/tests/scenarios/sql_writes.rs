@@ -19,11 +19,12 @@ type Row = [Option<u8>; 3];
 type Rows = Vec<Row>;
 /// What something comes to for a row.
 type Meaning<T> = Box<dyn Fn(&Row) -> T>;
+type Holds = fn(Ordering) -> bool;
 
 const TABLES: [&str; 2] = ["item", "sale"];
 /// An unnamed formula is shown as `value` too.
 const COLUMNS: [&str; 3] = ["id", "value", "owner"];
-const COMPARISONS: [(&str, fn(Ordering) -> bool); 4] = [
+const COMPARISONS: [(&str, Holds); 4] = [
     ("=", Ordering::is_eq),
     ("<>", Ordering::is_ne),
     ("<", Ordering::is_lt),
