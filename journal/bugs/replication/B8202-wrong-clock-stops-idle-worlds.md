@@ -10,11 +10,13 @@ But a calendar whose outage is unconfirmed never has its say. A primary whose cl
 **Fix.** There are two rules.
 
 - A copy that waits for its node's clock to be confirmed would rather not lead, if another voter's calendar has settled. So the world goes on at once. It is the copy's willingness and not the node's, which peers read as "can vote".
-- That is not enough if the right node's process has restarted too, since its own clocks are then stale. So after the node's minute, a lone settled calendar counts as settled, unless another has been in reach for too short a time to have settled.
+- That is not enough if the right node's process has restarted too, since its own clocks are then stale. So after the node's minute, a lone settled calendar may step a stale clock, unless another has been in reach for too short a time to have settled.
   Had the others been only 23 hours ahead, they would have settled in four seconds, and the world would have stepped to the same time.
 
 **Other ways.** Every copy that may log nothing could be unwilling. Then, while all three wait for an operator, each primary would try to hand over three times a second. For the same reason the lead cannot ask `takes_calls`, which is false on every copy while there is no primary.
 Ending the wait without letting the calendar step would have run the world on a stale clock, and fired its new timers early once the others were set.
+
+The first version let that calendar count as settled in every way, which caused [B9981](B9981-lone-slow-calendar-catches-a-clock-up.md).
 
 **Tests.** The scenarios `idle_world_beside_calendars_that_never_settle` and `only_settled_calendar_restarts`. Both check the time of the next input too.
 

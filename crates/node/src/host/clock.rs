@@ -39,6 +39,9 @@ pub(crate) struct Calendars {
     pub is_settled: bool,
     /// Whether one is left alone in that way. It then only steers, since the others will soon have their say.
     pub is_alone: bool,
+    /// Whether it has been so for a minute, beside calendars that only an operator can settle. It may then step a
+    /// stale clock, as it could had they settled. The clock stays stale, since they may yet prove right.
+    pub is_last_word: bool,
     /// Whether they are those of a majority of the voters. A primary that is cut off reads only its own.
     pub is_majority: bool,
     /// Whether this node has seen calendars [disagree](crate::peers::calendar::Disagreement) for so long that a slow
@@ -75,6 +78,7 @@ impl Calendars {
         let is_alone = readings.len() < within_reach.min(2);
         Self {
             is_alone,
+            is_last_word: false,
             earliest: readings[0].time,
             median: time_at((readings.len() - 1) / 2),
             upper_median: time_at(readings.len() / 2),
@@ -96,7 +100,7 @@ impl Calendars {
 
     /// Whether they call for a step from `time` that must wait until one of them has settled.
     pub(crate) fn is_too_soon_to_step(&self, time: Timestamp) -> bool {
-        !self.is_settled && self.median.since(time) > MAX_STEP
+        !self.is_settled && !self.is_last_word && self.median.since(time) > MAX_STEP
     }
 }
 
@@ -129,7 +133,8 @@ impl WorldClock {
         }
         let mut time = self.slewed(calendars.median, now);
         // What a primary reads while it is cut off is logged if it still leads afterwards.
-        let is_vouched = calendars.is_majority && calendars.is_settled;
+        let is_vouched = calendars.is_majority
+            && (calendars.is_settled || calendars.is_last_word && self.is_stale());
         let may_step =
             is_vouched || !calendars.is_alone && calendars.median.since(time) <= MAX_STEP;
         if may_step {

@@ -122,13 +122,10 @@ impl<'a> Context<'a> {
         // A world that has only two voters has no third to wait for.
         let is_final = !calendars.is_tied() || self.other_voters().all(|it| read(it).is_some());
         let has_waited = self.host.calendar.disagreement.has_lasted();
-        // Calendars that wait for an operator will have no say soon. They would not hold this one back if they had.
-        let stands_alone = calendars.is_alone && has_waited && !self.may_a_calendar_settle_soon();
         Calendars {
             is_majority: self.reaches_majority(),
             has_waited,
-            is_alone: calendars.is_alone && !stands_alone,
-            is_settled: calendars.is_settled || stands_alone,
+            is_last_word: calendars.is_alone && has_waited && !self.may_a_calendar_settle_soon(),
             upper_median: if is_final {
                 calendars.median
             } else {

@@ -157,7 +157,7 @@ impl Host {
     }
 
     /// Whether a node within reach has a calendar that has not settled, and may be too new to have done so.
-    pub(crate) fn may_settle_soon(&self, node: NodeId, now: Now) -> bool {
+    fn may_settle_soon(&self, node: NodeId, now: Now) -> bool {
         let reading = match node == self.process.config.node {
             true => Some(self.calendar.read(now)),
             false => self.peers.vetted_calendar(node, now.steady),

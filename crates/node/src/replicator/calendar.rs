@@ -12,14 +12,6 @@ use crate::host::clock::Calendars;
 use crate::peers::Peers;
 use crate::peers::calendar::MAX_STEP;
 
-/// What decides whether copies serve while this node's outage is unconfirmed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Outage {
-    settled_peers: usize,
-    new_calendars: usize,
-    has_waited: bool,
-}
-
 impl Replicator {
     pub(super) fn review_calendar(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let host = &mut self.host;
@@ -48,17 +40,12 @@ impl Replicator {
 
     /// Copies refuse their clients while an outage is unconfirmed, unless the other voters' calendars have settled.
     fn review_outage(&mut self, now: Now) {
-        let (host, peers) = (&self.host, &self.host.peers);
-        let outage = host.calendar.unconfirmed_outage(now).map(|_| {
+        let peers = &self.host.peers;
+        let settled_peers = self.host.calendar.unconfirmed_outage(now).map(|_| {
             let readings = (peers.linked()).filter_map(|it| peers.vetted_calendar(it, now.steady));
-            let nodes = peers.linked().chain([host.process.config.node]);
-            Outage {
-                settled_peers: readings.filter(|it| it.is_settled).count(),
-                new_calendars: nodes.filter(|&it| host.may_settle_soon(it, now)).count(),
-                has_waited: host.calendar.disagreement.has_lasted(),
-            }
+            readings.filter(|it| it.is_settled).count()
         });
-        if std::mem::replace(&mut self.outage, outage) != outage {
+        if std::mem::replace(&mut self.settled_peers, settled_peers) != settled_peers {
             self.wake_all();
         }
     }

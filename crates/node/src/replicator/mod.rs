@@ -103,8 +103,8 @@ pub struct Replicator {
     notes: Notes,
     disk_room: disk_room::DiskRoom,
     spool_sender: spool_sender::SpoolSender,
-    /// As of the last poll, if this node's outage was unconfirmed.
-    outage: Option<calendar::Outage>,
+    /// While this node's outage is unconfirmed, how many of its peers had settled calendars at the last poll.
+    settled_peers: Option<usize>,
     /// The confined readers that it has heard from.
     readers: BTreeMap<NodeId, Reach>,
     /// Copies that join the queue at the next poll.
@@ -272,7 +272,7 @@ impl Replicator {
             notes: Notes::new(&recovered),
             disk_room: Default::default(),
             spool_sender: Default::default(),
-            outage: None,
+            settled_peers: None,
             readers: BTreeMap::new(),
             host: Host::new(process, peers, now),
             shard,

@@ -92,6 +92,24 @@ impl Simulation {
         self.logs_an_input(right, world)
     }
 
+    /// Every machine is off for two days, and the only calendar that settles is one that has stood still. The world
+    /// goes on by that after its minute, but has the right time as soon as an operator confirms the others.
+    pub(super) fn only_settled_calendar_has_missed_the_outage(&mut self) -> Checked {
+        let (world, _) = self.put_a_world_to_sleep()?;
+        let [right, _, slow] = self.cast(world);
+        let error_us = TWO_DAYS.as_micros() as i64;
+        self.machine(slow).clock.set_calendar_error(-error_us);
+        self.leap(TWO_DAYS, false, self.now() + ms(100));
+        self.run_for(ms(75_000))?;
+        let input = ToReplicator::Propose(vec![Input::InvalidateViews.into()]);
+        self.tell_copy(slow, world, input);
+        self.run_for(ms(2000))?;
+
+        self.accept_leaps();
+        self.run_for(ms(2000))?;
+        self.logs_an_input(right, world)
+    }
+
     /// Returns a world that has been idle for over a minute, and the node whose calendar is right.
     fn reboot_two_machines_days_ahead(&mut self) -> Checked<(WorldId, NodeId)> {
         let (world, _) = self.put_a_world_to_sleep()?;
