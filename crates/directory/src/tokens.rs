@@ -7,6 +7,7 @@ use reprise_store::{Store, Tables};
 use reprise_types::budget::DEFAULT_BUDGET_US;
 use reprise_types::input::Invocation;
 use reprise_types::limits::MAX_NAME_BYTES;
+use reprise_types::settings::MatchTerms;
 use reprise_types::{Data, Features, Identity, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,15 @@ pub struct Grant {
     pub quota_bytes: Option<u64>,
     /// It may create a world only while it covers fewer than this many.
     pub max_worlds: u32,
+}
+
+impl Grant {
+    /// Whether its restore may make a world a match on these terms. It must not add to the matches of another's template.
+    pub fn may_make_match(&self, world: &str, terms: &MatchTerms) -> bool {
+        (terms.template.as_ref()).is_none_or(|it| {
+            covers(&self.worlds, it) && world.starts_with(&crate::match_name(it, ""))
+        })
+    }
 }
 
 /// Whether any of these names or patterns is for the world of this name.

@@ -6,8 +6,8 @@
 
 **Cause.** The directory strips the terms from a token's record, since only the owner may give them. The command never compared what it got.
 
-**Fix.** From revision 9 a token's record keeps the terms that the name has already, live or pending (`tokens_restores_keep_terms`). It can gain no others. Where they would be lost, the command refuses before the fence. A deleted template still comes back as an ordinary world, as the manual said, now with a note.
+**Fix.** From revision 9 a token's record keeps the terms that the name has already, live or pending (`tokens_restores_keep_terms`). It can gain no others, but for those of a match of its own template ([B9963](B9963-ended-match-bars-a-tenant.md)). Where they would be lost, the command refuses before the fence. A deleted template still comes back as an ordinary world, as the manual said, now with a note.
 
-**Cost.** A token cannot restore a lost cluster's live match under its own name. That takes the owner's token, or `--as`.
+**Cost.** Until the cluster is at revision 9, it takes the owner's token to restore a match or a live template.
 
 **Test.** `restore_checks::a_tokens_restore_leaves_a_template_and_a_match…`, at both revisions, and the scenario `a_tokens_record_keeps_the_terms…`.

@@ -8,7 +8,7 @@
 
 **Cause.** [D19's fix](D19-position-goes-down.md) carries the time of the restored state (`Restoration::Carry`), and not that at which the replaced life ended. The record's removal has a floor for the position alone.
 
-**Fix.** The filling carries the latest time that any archived life of the name has had, if that is later than its state's.
+**Fix.** The filling carries the latest time that the world's line has had under its name, if that is later than its state's.
 
 **Cost.** A restore in place no longer undoes a step of the clocks, and the timers within the step are overdue. A copy still has the earlier time. Each life of the name costs one more read.
 

@@ -267,9 +267,9 @@ fn check_grant(
     ledger: &Ledger,
     record: &Record,
 ) -> Result<()> {
-    if allowance.grant.is_none() {
+    let Some(grant) = &allowance.grant else {
         return Ok(());
-    }
+    };
     let mut staying = ledger.clone();
     (decision.site.replaced.iter()).for_each(|it| _ = staying.worlds.remove(&it.nonce));
     (allowance.check_names(record.pending.iter().map(|it| &*it.name)))
@@ -280,9 +280,11 @@ fn check_grant(
     for pending in &record.pending {
         let (name, wanted) = (&pending.name, &pending.terms.0);
         let had = (decision.holders.get(name).map(|it| it.settings.clone())).unwrap_or_default();
+        let may_be_match = |it| had.match_of.is_some() || grant.may_make_match(name, it);
         ensure!(
-            wanted.match_of.is_none() || keeps_terms && had.match_of.is_some(),
-            "this token cannot make `{name}` a match again; use the cluster's admin token, or a new name with --as"
+            (wanted.match_of.as_ref()).is_none_or(|it| keeps_terms && may_be_match(it)),
+            "to make `{name}` a match again, a token must cover its template, in a cluster at revision 9; use the \
+             cluster's admin token"
         );
         match (&wanted.template, had.template) {
             (Some(_), Some(_)) => ensure!(
@@ -307,7 +309,13 @@ fn fill_all(
 ) -> Result<Sizes> {
     let fill = |world: &Planned| {
         if world.position == Position(0) {
-            return filling::bare_orders(flags, decision, world).map(|_| 0);
+            let outside = filling::bare_outside(flags, decision, world)?;
+            let is_older = allowance.is_none() && decision.site.ledger.is_some();
+            ensure!(
+                !is_older || outside.secret_names().next().is_none(),
+                "it has secrets and no module, which nodes of an earlier release cannot take; upgrade them"
+            );
+            return Ok(0);
         }
         let state = decision.recordings.state(&world.from, world.position)?;
         let quota_bytes = allowance.map(|it| it.quota_of(&world.name, world.settings.quota_bytes));

@@ -1,6 +1,7 @@
 //! Giving a pending name its world. The record has settled the state and the terms, and messages wait for pending
 //! names, so worlds may be filled in any order, by any number of runs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,8 +9,10 @@ use reprise_directory::{Ledger, Place};
 use reprise_past::restore::{Facts, LifeId, Planned};
 use reprise_past::{Point, State, Unrecorded, cause_of};
 use reprise_types::{Position, Timestamp};
+use reprise_world::outside::Outside;
 use serde_json::Value as Json;
 
+use super::choice::line_of;
 use super::planning::Decision;
 use super::restore::Restore;
 use super::{directory, settings, transfer};
@@ -59,9 +62,9 @@ impl Filling<'_> {
     }
 
     /// For a source that had no module.
-    pub(super) fn with_orders(&self, orders: Vec<Request>) -> Result<Filled> {
+    pub(super) fn with_orders(&self, outside: &Outside) -> Result<Filled> {
         let (new, filled) = self.create(0)?;
-        (orders.into_iter()).try_for_each(|it| new.send_once(it).map(drop))?;
+        (orders(outside).into_iter()).try_for_each(|it| new.send_once(it).map(drop))?;
         Ok(filled)
     }
 
@@ -82,25 +85,32 @@ impl Filling<'_> {
     }
 }
 
-/// The latest time that any world of a planned one's name has had. Clocks that were once ahead may have left it there.
-pub(super) fn last_time_of_name(facts: &dyn Facts, world: &Planned) -> Result<Option<Timestamp>> {
+/// The latest time that a planned world's line has had under its name. Clocks that were once ahead may have left it there.
+pub(super) fn last_time_of_line(
+    ledger: &Ledger,
+    facts: &dyn Facts,
+    world: &Planned,
+) -> Result<Option<Timestamp>> {
     // Damage after the point stops no restore.
-    let lives = facts.lives(&world.name)?;
-    Ok(lives
-        .iter()
-        .filter_map(|it| facts.last_time(it).ok()?)
-        .max())
+    let lives = facts.lives(&world.name)?.into_iter();
+    let mut ends = Vec::from_iter(lives.filter_map(|it| Some((facts.last_time(&it).ok()??, it))));
+    ends.sort();
+    let line = |life| line_of(Some(ledger), facts, life).ok();
+    let mut later = ends.iter().rev().take_while(|it| it.0 > world.time);
+    Ok(later
+        .find(|it| line(&it.1) == line(&world.from))
+        .map(|it| it.0))
 }
 
-/// The requests that give a world with no module its senders, settings and secrets again.
-pub(super) fn bare_orders(
+/// What a world with no module had been told.
+pub(super) fn bare_outside(
     flags: &Restore,
     decision: &Decision,
     world: &Planned,
-) -> Result<Vec<Request>> {
+) -> Result<Arc<Outside>> {
     // A match gets all that from its template.
     if world.settings.match_of.is_some() {
-        return Ok(Vec::new());
+        return Ok(Arc::default());
     }
     // A record names the first of the lives that have had no module, and the latest has what was ordered last.
     let recorded = decision.plan.record.iter().flat_map(|it| &it.lives);
@@ -118,8 +128,11 @@ pub(super) fn bare_orders(
             _ => {}
         }
     }
+    Ok(last.outside().clone())
+}
 
-    let outside = last.outside();
+/// The requests that give it its senders, settings and secrets again.
+fn orders(outside: &Outside) -> Vec<Request> {
     let senders = (outside.accepted()).map(|it| Request::put(format!("senders/{it}"), ""));
     let settings =
         (outside.settings()).map(|it| Request::put(format!("settings/{}", it.0), &**it.1));
@@ -127,5 +140,5 @@ pub(super) fn bare_orders(
         let sealed = outside.sealed_secret(it)?.to_vec();
         Some(Request::put(format!("secrets/{it}/sealed"), sealed))
     });
-    Ok(senders.chain(settings).chain(secrets).collect())
+    senders.chain(settings).chain(secrets).collect()
 }

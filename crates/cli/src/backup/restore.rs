@@ -329,13 +329,13 @@ impl Restore {
             },
             access: self.access(),
             read_copies: (checked.holders.get(&world.name)).map_or(&[], |it| &it.read_copies),
-            least_time: filling::last_time_of_name(&checked.recordings, world)?,
+            least_time: filling::last_time_of_line(ledger, &checked.recordings, world)?,
             is_forced: checked.forced.contains(&world.name),
             room_timeout: ROOM_TIMEOUT * u32::from(!checked.site.replaced.is_empty()),
             staging: may_be_staging.then_some(checked.is_staging),
         };
         let Some(state) = state else {
-            return filling.with_orders(filling::bare_orders(self, checked, world)?);
+            return filling.with_orders(&*filling::bare_outside(self, checked, world)?);
         };
         let succession = match self.at {
             Point::End => Succession::Latest,

@@ -19,6 +19,7 @@ use super::restore::Restore;
 use super::settings;
 use super::site::Site;
 use super::transfer::is_live;
+use crate::access::Access;
 use crate::api::Request;
 use crate::past::lives::Lineage;
 
@@ -68,11 +69,14 @@ pub(super) fn settle(
     worlds.extend(planned.map(|it| (it.name.clone(), (it.from.clone(), it.settings.clone()))));
 
     let ledger = site.ledger.as_ref();
+    let planned = BTreeSet::from_iter(plan.worlds.iter().map(|it| &it.name));
     let by_line = BTreeMap::from_iter(holders.values().map(|it| (it.line, it)));
     let decided = side_by_side(worlds, flags.jobs, |(name, (from, own))| {
-        let holder = holders.get(&name);
+        // A world that is left for later is never opened along with the others.
+        let access = (flags.access()).filter(|it| *it != Access::Open || planned.contains(&name));
+        let (access, holder) = (access.as_ref(), holders.get(&name));
         if let Some(pending) = holder.filter(|_| plan.record.is_none()) {
-            return Ok((name, decide(flags, pending.settings.clone(), [])));
+            return Ok((name, decide(access, pending.settings.clone(), [])));
         }
         let line = || line_of(ledger, facts, &from);
         let of_line = (!holders.is_empty()).then(line).transpose()?;
@@ -92,10 +96,10 @@ pub(super) fn settle(
             // A directory at its end would have had the last word.
             let is_of_the_line =
                 |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
-            let archived = archived_namesake(flags, (&name, &from, &own), is_of_the_line)?;
+            let archived = archived_namesake(flags, (&name, &from, &own), access, is_of_the_line)?;
             later.splice(..0, archived);
         }
-        Ok((name, decide(flags, own, later)))
+        Ok((name, decide(access, own, later)))
     })?;
 
     let decided = BTreeMap::from_iter(decided);
@@ -114,7 +118,7 @@ pub(super) fn settle(
 /// The terms of a copy. It is closed too if its original is closed now.
 pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings> {
     let (old, new) = (&*origin.life.name, flags.new_name(&origin.life.name));
-    let own = origin.settings_as(new);
+    let (own, access) = (origin.settings_as(new), flags.access());
     for name in [new, old].into_iter().filter(|_| flags.has_cluster()) {
         let settings = match settings::of(&flags.named(name)) {
             // A token need not be for the old name, which may be another tenant's in this cluster.
@@ -130,16 +134,18 @@ pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings>
             || own.testers.is_none()
             || is_live(&flags.named(new))?
         {
-            return Ok(decide(flags, own, [Later::new(settings, false)]));
+            return Ok(decide(access.as_ref(), own, [Later::new(settings, false)]));
         }
     }
-    let namesake = archived_namesake(flags, (new, &origin.life, &own), |_| Ok(false))?;
-    Ok(decide(flags, own, namesake))
+    let namesake = archived_namesake(flags, (new, &origin.life, &own), access.as_ref(), |_| {
+        Ok(false)
+    })?;
+    Ok(decide(access.as_ref(), own, namesake))
 }
 
-/// `own` is what the life that it comes from had. The last of the `later` worlds counts most.
+/// `access` is what the flags give, and `own` what the life that it comes from had. The last of the `later` worlds counts most.
 fn decide(
-    flags: &Restore,
+    access: Option<&Access>,
     mut own: WorldSettings,
     later: impl IntoIterator<Item = Later>,
 ) -> WorldSettings {
@@ -154,7 +160,7 @@ fn decide(
             own.quota_bytes = settings.quota_bytes.or(own.quota_bytes);
         }
     }
-    if let Some(access) = flags.access() {
+    if let Some(access) = access {
         own.testers = access.testers();
     }
     own
@@ -198,6 +204,7 @@ fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String,
 fn archived_namesake(
     flags: &Restore,
     (name, from, own): (&str, &LifeId, &WorldSettings),
+    access: Option<&Access>,
     is_of_the_line: impl Fn(&LifeId) -> Result<bool>,
 ) -> Result<Option<Later>> {
     // A folder has said what its world had, and the archive may be what has failed.
@@ -228,7 +235,7 @@ fn archived_namesake(
         }))
     };
     match read() {
-        Err(error) if flags.access().is_some() || own.testers.is_some() => {
+        Err(error) if access.is_some() || own.testers.is_some() => {
             eprintln!("note: `{name}` keeps the terms of the life that it comes from: {error:#}");
             Ok(None)
         }

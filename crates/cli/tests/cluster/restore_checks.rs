@@ -448,3 +448,53 @@ fn a_world_that_has_been_renamed_and_closed_is_closed_under_its_old_name_too() {
 
     assert_eq!(stage.listed("west")["closed"], true);
 }
+
+#[test]
+fn opening_the_urgent_worlds_opens_none_that_is_left_for_later() {
+    let (old, folder, archive) = pair();
+    old.order("world close east");
+    let new = replace_cluster(old, &folder);
+
+    new.order(&format!("restore --all --open --except east {archive}"));
+    new.order(&format!("restore --all {archive}"));
+
+    assert_eq!(new.listed("east")["closed"], true);
+}
+
+#[test]
+fn a_tenant_takes_its_worlds_back_to_a_time_whose_match_has_ended() {
+    let (stage, _folder, archive) = pair();
+    stage.order("world template west --expire-after 3600");
+    stage.order("world match west party");
+    let (time, terms) = (now(), stage.listed("west--party")["match"].take());
+    stage.order("world delete west--party --yes");
+    let token = token(&stage, "studio", "--worlds west*");
+
+    stage.order(&format!(
+        "restore --all --replace --at {time} {token} {archive}"
+    ));
+
+    assert_eq!(stage.listed("west--party")["match"], terms);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_restore_does_not_take_up_the_time_of_another_world_that_had_the_name() {
+    use crate::clocks::{allow_skew, skew_in_an_outage};
+
+    let (folder, _operator, mut stage) = crate::backups::with_folder("mischief");
+    allow_skew(&mut stage);
+    let time = |stage: &Stage| stage.run("context", json!({}))["1"].as_i64().unwrap();
+    skew_in_an_outage(&mut stage, 3600);
+    let ahead = time(&stage);
+    stage.order("world delete mischief --yes");
+    skew_in_an_outage(&mut stage, 0);
+    publish(&stage, "mischief", "mischief");
+
+    stage.order(&format!(
+        "restore --world mischief --replace {}",
+        flag(&folder)
+    ));
+
+    assert!(time(&stage) < ahead);
+}

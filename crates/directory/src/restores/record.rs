@@ -311,7 +311,7 @@ fn reserve(store: &mut Store, pending: &PendingName, placed: &BTreeSet<u64>) -> 
 }
 
 /// Holds a token's record to the worlds that the token is for. Of what only the owner may give a world, it keeps just
-/// what the name has already.
+/// what the name has already, or what makes it a match of one of the token's templates.
 fn confine(record: &mut Record, grant: &Grant, tables: &Tables, revision: Revision) -> Ruled {
     let is_covered = |name: &str| covers(&grant.worlds, name);
     let has_floors = !record.floors.is_empty() || !record.named_floors.is_empty();
@@ -366,15 +366,19 @@ fn confine(record: &mut Record, grant: &Grant, tables: &Tables, revision: Revisi
     if !covers(&grant.worlds, "") && !is_descended(&record.lives, grant, tables) {
         return Err(Refusal(NOT_COVERED.into()));
     }
+    let keeps_terms = Features::at(revision).tokens_restores_keep_terms;
     for PendingName { name, terms, .. } in &mut record.pending {
         let live = crate::find(tables, name).map(|it| crate::settings(tables, it.id));
         let given = (live.or_else(|| Some(super::pending(tables, name)?.terms.0)))
-            .filter(|_| Features::at(revision).tokens_restores_keep_terms)
+            .filter(|_| keeps_terms)
             .unwrap_or_default();
         let terms = &mut terms.0;
         terms.quota_bytes = None;
         terms.template = terms.template.take().and(given.template);
-        terms.match_of = terms.match_of.take().and(given.match_of);
+        terms.match_of = terms.match_of.take().and_then(|it| {
+            let is_allowed = keeps_terms && grant.may_make_match(name, &it);
+            given.match_of.or(is_allowed.then_some(it))
+        });
     }
     Ok(())
 }

@@ -733,3 +733,27 @@ fn a_tokens_record_keeps_the_terms_that_a_name_has_and_gains_no_others() {
     let kept = Vec::from_iter(pending.map(|it| it.terms.0.template));
     assert_eq!(kept, [Some(terms(3)), None]);
 }
+
+#[test]
+fn a_tokens_record_makes_matches_only_of_the_templates_that_it_covers() {
+    let mut cluster = Cluster::new();
+    cluster.admit_tenant();
+    let lives = ["eu-a--x", "eu-b--x"].map(|it| cluster.deleted(it));
+    let mut record = cluster.plan(&lives);
+    for (pending, template) in record.pending.iter_mut().zip(["eu-a", "us-b"]) {
+        pending.terms.0.match_of = Some(MatchTerms {
+            template: Some(template.into()),
+            creator: TENANT,
+            expire_after_s: 60,
+        });
+    }
+
+    cluster.write_as(TENANT, &record).unwrap();
+
+    let pending = cluster.ledger().pending.into_values();
+    assert!(
+        pending
+            .map(|it| it.terms.0.match_of.is_some())
+            .eq([true, false])
+    );
+}
