@@ -280,6 +280,12 @@ impl Site {
         self.row.sighting.machine.memory_bytes
     }
 
+    /// What would be left for rows if all of its worlds were awake.
+    pub(super) fn room_bytes(&self) -> u64 {
+        let taken = self.burden.weight.bytes.saturating_add(self.overhead_bytes);
+        (self.memory_bytes() / 100 * WORLDS_MEMORY_PERCENT).saturating_sub(taken)
+    }
+
     /// Whether its copies are so many that even an empty one is too much. Rows alone are held back by caps.
     pub(super) fn is_crammed(&self) -> bool {
         let Sighting { is_up, machine, .. } = &self.row.sighting;

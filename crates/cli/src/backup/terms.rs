@@ -5,16 +5,18 @@
 //! stand too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::Archive;
-use reprise_directory::Life;
+use reprise_directory::{Ledger, Life};
+use reprise_past::Point;
 use reprise_past::restore::{Facts, LifeId, Plan};
 use reprise_types::settings::WorldSettings;
 
 use super::choice::{Origin, id_of, line_of};
 use super::directory::unless_gone;
-use super::jobs::{REQUESTS, side_by_side};
+use super::jobs::{REQUESTS, Threads, side_by_side};
 use super::restore::Restore;
 use super::settings;
 use super::site::Site;
@@ -97,7 +99,8 @@ pub(super) fn settle(
             let is_of_the_line =
                 |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
             let archived = archived_namesake(flags, (&name, &from, &own), access, is_of_the_line)?;
-            later.splice(..0, archived);
+            let listed = last_listed(facts, ledger, &from, &name);
+            later.splice(..0, listed.into_iter().chain(archived));
         }
         Ok((name, decide(access, own, later)))
     })?;
@@ -119,12 +122,14 @@ pub(super) fn settle(
 pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings> {
     let (old, new) = (&*origin.life.name, flags.new_name(&origin.life.name));
     let (own, access) = (origin.settings_as(new), flags.access());
+    let mut is_original_live = false;
     for name in [new, old].into_iter().filter(|_| flags.has_cluster()) {
         let settings = match settings::of(&flags.named(name)) {
             // A token need not be for the old name, which may be another tenant's in this cluster.
             Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => continue,
             settings => settings?,
         };
+        is_original_live |= name == old;
         let Some(testers) = &settings.testers else {
             continue;
         };
@@ -140,7 +145,18 @@ pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings>
     let namesake = archived_namesake(flags, (new, &origin.life, &own), access.as_ref(), |_| {
         Ok(false)
     })?;
-    Ok(decide(access.as_ref(), own, namesake))
+    let listed = match is_original_live || access.is_some() {
+        true => None,
+        false => {
+            let facts = flags.source.recordings(Arc::new(Threads(flags.jobs)))?;
+            last_listed(&facts, None, &origin.life, old)
+        }
+    };
+    Ok(decide(
+        access.as_ref(),
+        own,
+        listed.into_iter().chain(namesake),
+    ))
 }
 
 /// `access` is what the flags give, and `own` what the life that it comes from had. The last of the `later` worlds counts most.
@@ -197,6 +213,24 @@ fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String,
         (it.name.clone(), holder)
     });
     Ok(pending.chain(listed).collect())
+}
+
+/// The world that had a name when the cluster of a life was lost. Its closing may have reached the archive of the
+/// directory, and not its own. A directory that is damaged holds up no world.
+fn last_listed(
+    facts: &dyn Facts,
+    ledger: Option<&Ledger>,
+    life: &LifeId,
+    name: &str,
+) -> Option<Later> {
+    let cluster = facts.birth(life).ok()??.cluster;
+    let is_lost = ledger.is_none_or(|it| it.cluster != cluster);
+    let last = is_lost.then(|| facts.directory(cluster, Point::End).ok()?.state())??;
+    let world = reprise_directory::find(&last.tables, name)?;
+    Some(Later::new(
+        reprise_directory::settings(&last.tables, world.id),
+        false,
+    ))
 }
 
 /// Once a name's last world has been deleted or lost, only the archive knows of it. There is none if it would change

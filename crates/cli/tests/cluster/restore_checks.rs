@@ -498,3 +498,29 @@ fn a_restore_does_not_take_up_the_time_of_another_world_that_had_the_name() {
 
     assert!(time(&stage) < ahead);
 }
+
+#[test]
+fn a_closing_that_only_the_archived_directory_has_is_kept() {
+    let (old, folder, archive) = pair();
+    let time = now();
+    let before = crate::restore_plans::archive_so_far(&old, &folder);
+    old.order("world close west");
+    wait_for_whole_archive(&folder);
+    drop(old);
+    std::fs::remove_dir_all(folder.path().join("west")).unwrap();
+    crate::restore_plans::copy_world("west", before.path(), folder.path());
+
+    for how in ["--world west --as look", "--world west", "--all"] {
+        let new = Stage::start_alone("caravan", &[], &[]);
+        new.order(&format!(
+            "restore {how} --at {time} --assume-idle {archive}"
+        ));
+
+        let name = if how.ends_with("look") {
+            "look"
+        } else {
+            "west"
+        };
+        assert_eq!(new.listed(name)["closed"], true, "{how}");
+    }
+}

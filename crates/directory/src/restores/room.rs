@@ -3,7 +3,7 @@
 //! Each is placed as its filling would place it. The directory's weights are coarse and count sleeping worlds too, so the
 //! room itself is what each node last said that it had left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
 use reprise_types::limits::{LEAST_CAP_BYTES, WORLD_BYTES_PER_FREE_BYTE};
@@ -17,7 +17,7 @@ use crate::{Burden, Placement, Weight};
 /// See the [module](self).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoomRequest {
-    /// The worlds that make way, each with its size if that is known.
+    /// The worlds that make way, each with its size if it is awake.
     pub leaving: Vec<(WorldId, Option<u64>)>,
     /// The worlds that are to be filled.
     pub arriving: Vec<Arrival>,
@@ -46,16 +46,7 @@ impl RoomRequest {
         revision: Revision,
     ) -> Result<(), String> {
         let mut placer = Placer::of(tables);
-        for (&world, bytes) in BTreeMap::from_iter(self.leaving.iter().map(|it| (&it.0, it.1))) {
-            let Some(placement) = crate::placement(tables, world) else {
-                continue;
-            };
-            placer.account(&placement, Burden::put_down);
-            for node in &placement.goal {
-                let bytes = bytes.unwrap_or(placement.weight.bytes);
-                (free_bytes.entry(*node)).and_modify(|it| *it = it.saturating_add(bytes));
-            }
-        }
+        self.make_way(tables, &mut placer, &mut free_bytes);
 
         let seats = crate::rules::seats(tables).map_err(|it| it.0)?;
         for world in &self.arriving {
@@ -80,6 +71,34 @@ impl RoomRequest {
             }
         }
         Ok(())
+    }
+
+    /// Gives the nodes back the room of the worlds that leave.
+    fn make_way(
+        &self,
+        tables: &Tables,
+        placer: &mut Placer,
+        free_bytes: &mut BTreeMap<NodeId, u64>,
+    ) {
+        let (mut freed, mut in_doubt) = (BTreeMap::<NodeId, u64>::new(), BTreeSet::new());
+        for (world, bytes) in BTreeMap::from_iter(self.leaving.iter().copied()) {
+            let Some(placement) = crate::placement(tables, world) else {
+                continue;
+            };
+            placer.account(&placement, Burden::put_down);
+            for &node in &placement.goal {
+                let freed = freed.entry(node).or_default();
+                *freed = freed.saturating_add(bytes.unwrap_or(placement.weight.bytes));
+                in_doubt.extend(bytes.is_none().then_some(node));
+            }
+        }
+        // A world that sleeps may free nothing, and a node with nothing left does not say how far over it is. Such a
+        // node gains only as much as the weights of all its other worlds leave.
+        for (node, free) in free_bytes {
+            let most = free.saturating_add(freed.get(node).copied().unwrap_or(0));
+            let site = (placer.nodes.get(node)).filter(|_| *free == 0 || in_doubt.contains(node));
+            *free = site.map_or(most, |it| it.room_bytes().clamp(*free, most));
+        }
     }
 }
 

@@ -757,3 +757,32 @@ fn a_tokens_record_makes_matches_only_of_the_templates_that_it_covers() {
             .eq([true, false])
     );
 }
+
+#[test]
+fn a_world_frees_no_more_room_than_the_others_leave_if_it_sleeps_or_its_nodes_are_over() {
+    const MIB: u64 = 1 << 20;
+    let mut cluster = Cluster::new();
+    let leaving = cluster.create("ember").unwrap().id;
+    let (nonce, huge) = (cluster.draw(), 1 << 50);
+    cluster
+        .call(calls::force_world("frost", nonce, huge, &[]))
+        .unwrap();
+    let fits = |free, size| {
+        let request = directory::RoomRequest {
+            leaving: vec![(leaving, size)],
+            arriving: vec![directory::Arrival {
+                name: "ember".into(),
+                bytes: 36 * MIB,
+                is_forced: true,
+            }],
+            is_together: true,
+        };
+        let free = [1, 2, 3].map(|it| (NodeId(it), free)).into();
+        request
+            .check(cluster.tables(), free, &[], Revision::NEWEST)
+            .is_ok()
+    };
+
+    assert!(fits(MIB, Some(44 * MIB)) && fits(40 * MIB, None));
+    assert!(!fits(0, Some(44 * MIB)) && !fits(MIB, None));
+}

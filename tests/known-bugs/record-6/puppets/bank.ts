@@ -1,11 +1,23 @@
 import { ensure, event, onConnect, onDisconnect, onInit, reducer, t, table } from "@reprise/module";
 
 // In the second edition: export const asides = table("aside", { columns: { id: t.u32 }, key: "id", public: true });
-export const purses = table("purse", { columns: { id: t.u32, zone: t.u32, gold: t.u32 }, key: "id", indexes: { zone: "zone" }, public: true });
+export const purses = table("purse", {
+  columns: { id: t.u32, zone: t.u32, gold: t.u32 },
+  key: "id",
+  indexes: { zone: "zone" },
+  public: true,
+});
 export const tally = table("tally", { columns: { id: t.u32, n: t.u32 }, key: "id", public: true });
 export const moved = event("moved", { columns: { n: t.u32, zone: t.u32 }, public: true });
-export const journal = table("journal", { columns: { n: t.u32, op: t.u32, position: t.u64 }, key: "n" });
-export const visits = table("visit", { columns: { id: t.u32, who: t.identity, enters: t.bool }, key: "id", auto: "id" });
+export const journal = table("journal", {
+  columns: { n: t.u32, op: t.u32, position: t.u64 },
+  key: "n",
+});
+export const visits = table("visit", {
+  columns: { id: t.u32, who: t.identity, enters: t.bool },
+  key: "id",
+  auto: "id",
+});
 
 const spin = (turns: number) => {
   for (let turn = 0; turn < turns; turn++);
@@ -28,7 +40,9 @@ export const act = reducer({
     journal.insert({ n, op, position: BigInt(tx.position) });
     moved.emit({ n, zone: purses.get(a)!.zone });
     const payee = purses.get(b)!;
-    purses.update(kind === 1 ? { ...payee, zone: amount % 3 } : { ...payee, gold: payee.gold + amount });
+    purses.update(
+      kind === 1 ? { ...payee, zone: amount % 3 } : { ...payee, gold: payee.gold + amount },
+    );
     if (kind === 1) return n;
     const payer = purses.get(a)!;
     ensure(payer.gold >= amount && kind !== 2, "no");
@@ -39,4 +53,8 @@ export const act = reducer({
   },
 });
 
-export const toil = reducer({ args: { turns: t.u32 }, budgetUs: 10000, run: (_tx, { turns }) => spin(turns) });
+export const toil = reducer({
+  args: { turns: t.u32 },
+  budgetUs: 10000,
+  run: (_tx, { turns }) => spin(turns),
+});
