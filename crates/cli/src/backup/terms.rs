@@ -5,20 +5,23 @@
 //! stand too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::Archive;
-use reprise_directory::Life;
+use reprise_directory::{Ledger, Life};
+use reprise_past::Point;
 use reprise_past::restore::{Facts, LifeId, Plan};
 use reprise_types::settings::WorldSettings;
 
 use super::choice::{Origin, id_of, line_of};
 use super::directory::unless_gone;
-use super::jobs::{REQUESTS, side_by_side};
+use super::jobs::{REQUESTS, Threads, side_by_side};
 use super::restore::Restore;
 use super::settings;
 use super::site::Site;
 use super::transfer::is_live;
+use crate::access::Access;
 use crate::api::Request;
 use crate::past::lives::Lineage;
 
@@ -68,11 +71,14 @@ pub(super) fn settle(
     worlds.extend(planned.map(|it| (it.name.clone(), (it.from.clone(), it.settings.clone()))));
 
     let ledger = site.ledger.as_ref();
+    let planned = BTreeSet::from_iter(plan.worlds.iter().map(|it| &it.name));
     let by_line = BTreeMap::from_iter(holders.values().map(|it| (it.line, it)));
     let decided = side_by_side(worlds, flags.jobs, |(name, (from, own))| {
-        let holder = holders.get(&name);
+        // A world that is left for later is never opened along with the others.
+        let access = (flags.access()).filter(|it| *it != Access::Open || planned.contains(&name));
+        let (access, holder) = (access.as_ref(), holders.get(&name));
         if let Some(pending) = holder.filter(|_| plan.record.is_none()) {
-            return Ok((name, decide(flags, pending.settings.clone(), [])));
+            return Ok((name, decide(access, pending.settings.clone(), [])));
         }
         let line = || line_of(ledger, facts, &from);
         let of_line = (!holders.is_empty()).then(line).transpose()?;
@@ -92,10 +98,11 @@ pub(super) fn settle(
             // A directory at its end would have had the last word.
             let is_of_the_line =
                 |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
-            let archived = archived_namesake(flags, (&name, &from, &own), is_of_the_line)?;
-            later.splice(..0, archived);
+            let archived = archived_namesake(flags, (&name, &from, &own), access, is_of_the_line)?;
+            let listed = last_listed(facts, ledger, &from, &name);
+            later.splice(..0, listed.into_iter().chain(archived));
         }
-        Ok((name, decide(flags, own, later)))
+        Ok((name, decide(access, own, later)))
     })?;
 
     let decided = BTreeMap::from_iter(decided);
@@ -114,13 +121,15 @@ pub(super) fn settle(
 /// The terms of a copy. It is closed too if its original is closed now.
 pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings> {
     let (old, new) = (&*origin.life.name, flags.new_name(&origin.life.name));
-    let own = origin.settings_as(new);
+    let (own, access) = (origin.settings_as(new), flags.access());
+    let mut is_original_live = false;
     for name in [new, old].into_iter().filter(|_| flags.has_cluster()) {
         let settings = match settings::of(&flags.named(name)) {
             // A token need not be for the old name, which may be another tenant's in this cluster.
             Err(refusal) if refusal.is_not_found() || refusal.is_forbidden() => continue,
             settings => settings?,
         };
+        is_original_live |= name == old;
         let Some(testers) = &settings.testers else {
             continue;
         };
@@ -130,16 +139,29 @@ pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings>
             || own.testers.is_none()
             || is_live(&flags.named(new))?
         {
-            return Ok(decide(flags, own, [Later::new(settings, false)]));
+            return Ok(decide(access.as_ref(), own, [Later::new(settings, false)]));
         }
     }
-    let namesake = archived_namesake(flags, (new, &origin.life, &own), |_| Ok(false))?;
-    Ok(decide(flags, own, namesake))
+    let namesake = archived_namesake(flags, (new, &origin.life, &own), access.as_ref(), |_| {
+        Ok(false)
+    })?;
+    let listed = match is_original_live || access.is_some() {
+        true => None,
+        false => {
+            let facts = flags.source.recordings(Arc::new(Threads(flags.jobs)))?;
+            last_listed(&facts, None, &origin.life, old)
+        }
+    };
+    Ok(decide(
+        access.as_ref(),
+        own,
+        listed.into_iter().chain(namesake),
+    ))
 }
 
-/// `own` is what the life that it comes from had. The last of the `later` worlds counts most.
+/// `access` is what the flags give, and `own` what the life that it comes from had. The last of the `later` worlds counts most.
 fn decide(
-    flags: &Restore,
+    access: Option<&Access>,
     mut own: WorldSettings,
     later: impl IntoIterator<Item = Later>,
 ) -> WorldSettings {
@@ -154,7 +176,7 @@ fn decide(
             own.quota_bytes = settings.quota_bytes.or(own.quota_bytes);
         }
     }
-    if let Some(access) = flags.access() {
+    if let Some(access) = access {
         own.testers = access.testers();
     }
     own
@@ -193,11 +215,30 @@ fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String,
     Ok(pending.chain(listed).collect())
 }
 
+/// The world that had a name when the cluster of a life was lost. Its closing may have reached the archive of the
+/// directory, and not its own. A directory that is damaged holds up no world.
+fn last_listed(
+    facts: &dyn Facts,
+    ledger: Option<&Ledger>,
+    life: &LifeId,
+    name: &str,
+) -> Option<Later> {
+    let cluster = facts.birth(life).ok()??.cluster;
+    let is_lost = ledger.is_none_or(|it| it.cluster != cluster);
+    let last = is_lost.then(|| facts.directory(cluster, Point::End).ok()?.state())??;
+    let world = reprise_directory::find(&last.tables, name)?;
+    Some(Later::new(
+        reprise_directory::settings(&last.tables, world.id),
+        false,
+    ))
+}
+
 /// Once a name's last world has been deleted or lost, only the archive knows of it. There is none if it would change
 /// nothing.
 fn archived_namesake(
     flags: &Restore,
     (name, from, own): (&str, &LifeId, &WorldSettings),
+    access: Option<&Access>,
     is_of_the_line: impl Fn(&LifeId) -> Result<bool>,
 ) -> Result<Option<Later>> {
     // A folder has said what its world had, and the archive may be what has failed.
@@ -228,7 +269,7 @@ fn archived_namesake(
         }))
     };
     match read() {
-        Err(error) if flags.access().is_some() || own.testers.is_some() => {
+        Err(error) if access.is_some() || own.testers.is_some() => {
             eprintln!("note: `{name}` keeps the terms of the life that it comes from: {error:#}");
             Ok(None)
         }
