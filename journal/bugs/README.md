@@ -82,6 +82,15 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B1120](replication/B1120-two-seats-before-the-listing.md) | A new cluster never begins if its directory loses a seat and a disk before it lists its founders |
 | [B3903](replication/B3903-slow-clock-hurries-a-timer.md) | One slow clock and a rolling restart make a call run in the past, and its timer fire early |
 | [—](replication/recover-left-while-the-directory-caught-up.md) | `recover` left while the directory was still catching up |
+| [B8201](replication/B8201-outage-ages-receipts.md) | A keyed call ran twice, because an outage in which every call was refused aged its receipt |
+| [B8202](replication/B8202-wrong-clock-stops-idle-worlds.md) | Idle worlds stopped for good beside a clock that had rebooted days ahead |
+| [B8203](replication/B8203-waits-ignore-slow-disks.md) | On slow disks a failover took about five elections |
+| [B8204](replication/B8204-clean-stop-fails-calls.md) | On slow disks a clean stop failed calls at the nodes that stayed up |
+| [B9204](replication/B9204-slow-disks-keep-the-lead.md) | On slow disks, a world that was being played could not hand over its lead |
+| [B9702](replication/B9702-node-lost-begins-no-era.md) | After `node lost --accept-loss`, new messages were reported as delivered and never ran |
+| [B9981](replication/B9981-lone-slow-calendar-catches-a-clock-up.md) | After `accept-clocks`, a world went on days in the past if one clock had missed the outage |
+| [WARN-7](replication/WARN-7-node-lost-skips-a-store.md) | `node lost` skipped its comparison with an archive in S3, unless it was told where that was |
+| [WARN-8](replication/WARN-8-pods-silence-the-alarm.md) | The Kubernetes file silenced the alarm for a machine that could be restored unnoticed |
 
 ## Storage and corruption
 
@@ -130,6 +139,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [TIDY-1](storage/TIDY-1-waiting-copy-removes-its-state.md) | A copy that waited for memory removed the world's only sound snapshot |
 | [WEAK-6](storage/WEAK-6-corrupt-memory-answers-wrongly.md) | A copy with corrupted memory answers wrongly until it is caught |
 | [WEAK-7](storage/WEAK-7-lone-state-is-trusted.md) | The state of a voter that no other can check is trusted |
+| | [A folder that had just been put back could lose its snapshots in a power cut](storage/copied-folder-is-never-synced.md) |
 
 ## Backups and time travel
 
@@ -359,6 +369,56 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B6502](backups/B6502-advice-denies-a-remedy.md) | A refusal says that some worlds would not agree, although they do |
 | [B6503](backups/B6503-match-restored-twice.md) | A match stops being one if `restore --replace --life` is run again |
 | [B7001](backups/B7001-position-after-an-older-archive.md) | A position went down after a restore from an archive of the last release |
+| [B8301](backups/B8301-early-time-deletes-every-world.md) | `restore --all --replace` with too early a time deletes every live world |
+| [B8302](backups/B8302-replacement-does-not-fit.md) | `restore --replace` deletes a world whose successor does not fit |
+| [B8303](backups/B8303-feed-follows-a-dead-life.md) | A feed that was begun again just after a restore followed the replaced life for ever |
+| [B8304](backups/B8304-second-step-forgets-the-time.md) | The second step of a restore to a time brings its worlds back at their latest state |
+| [B8305](backups/B8305-damaged-directory-blocks-all.md) | One damaged file of the directory keeps every sound world from being restored |
+| [B8306](backups/B8306-earlier-era-undoes-messages.md) | `restore --life` of the life from before an accepted loss loses and doubles later messages |
+| [B8307](backups/B8307-closed-world-is-opened.md) | `restore --all --replace` opens a closed world |
+| [B8308](backups/B8308-restore-settles-before-a-gap.md) | A restore to a time whose log file was lost gave an earlier state |
+| [B8309](backups/B8309-excepted-world-is-given-up.md) | One failed read gives an excepted world up |
+| [B8310](backups/B8310-pruned-directory-is-guessed.md) | `restore --all` to a time that the directory's archive no longer has leaves out that time's matches |
+| [B8311](backups/B8311-copy-takes-a-pending-place.md) | A copy takes the place of a world whose name is pending |
+| [B8312](backups/B8312-bare-world-loses-its-settings.md) | A world with no module is restored without its settings, secrets and senders |
+| [B8313](backups/B8313-recover-denies-the-directorys-archive.md) | `recover` said that the archive had nothing of the directory |
+| [B8314](backups/B8314-time-within-an-accepted-loss.md) | A restore to a time that an accepted loss had given up gave the state from before it |
+| [B8315](backups/B8315-deleted-folder-blocks-restores.md) | Once an ended life's folder is deleted, a restore of that world with a peer takes `--accept-loss` |
+| [B8316](backups/B8316-failed-outcomes-bar-every-restore.md) | A world whose failed outcomes came to over 32 MiB could not be restored |
+| [B8317](backups/B8317-lost-settings-open-a-world.md) | A restore opened a closed world whose latest settings file was lost |
+| [B8318](backups/B8318-verify-passes-damaged-unsent-log.md) | `verify` passed a folder whose unsent log was damaged |
+| [B8319](backups/B8319-early-time-hides-the-lost-cluster.md) | One `restore --all` with too early a time hides the lost cluster from the next |
+| [B8320](backups/B8320-two-runs-open-half-a-state.md) | Two runs of one restore could open a world without its failed timers and its keys |
+| [B8709](backups/B8709-old-release-leaves-a-file-unsent.md) | Going back to f116f0ee during an outage of the archive left a gap for a while |
+| [B9107](backups/B9107-cell-spills-into-the-mark.md) | A cell that spilled under `@marked` lost its end |
+| [B9201](backups/B9201-token-deletes-what-it-cannot-fill.md) | A token's `restore --replace` deletes a world that its grant cannot fill |
+| [B9202](backups/B9202-lost-log-hides-a-peer.md) | One lost log file let a restore undo a payment that the receiver kept |
+| [B9302](backups/B9302-time-in-the-future.md) | Given a time in the future, `export --at` gave the present rows |
+| [B9402](backups/B9402-staging-matches-send.md) | The matches of a template in a staging cluster call live services |
+| [B9403](backups/B9403-token-unmakes-a-match.md) | A token's restore turns a match or a template into an ordinary world |
+| [B9407](backups/B9407-freed-name-loses-its-quota.md) | A tenant sheds the owner's quota by deleting its pending name |
+| [B9408](backups/B9408-order-during-a-restore.md) | A secret that was set during a restore was acknowledged, and then lost |
+| [B9409](backups/B9409-release-during-a-restore.md) | `outbox release` during a restore made the world take itself for a match |
+| [B9604](backups/B9604-restore-drops-read-copies.md) | `restore --replace` drops a world's read copies, and does not say so |
+| [B9701](backups/B9701-full-world-is-not-restored.md) | A full world under the nodes' default quota cannot be restored |
+| [B9703](backups/B9703-lost-restore-opens-a-world.md) | `recover` opened a closed world, if the lost part of the directory had also restored it |
+| [B9704](backups/B9704-lost-restore-takes-positions-back.md) | A name's position goes down when an accepted loss of the directory undoes restores |
+| [B9705](backups/B9705-restore-takes-the-time-back.md) | A restore to before a step of the clocks takes the world's time back |
+| [B9706](backups/B9706-replaced-life-is-not-marked.md) | Once the directory had accepted a loss, no replaced life was ever marked as deleted |
+| [B9707](backups/B9707-loss-takes-the-time-back.md) | While a world's time is ahead, an accepted loss takes it back, and restores then refuse the world |
+| [B9708](backups/B9708-age-on-slow-clocks-keeps-the-damage.md) | While the nodes' clocks were slow, a restore to an age kept the damage that it was to undo |
+| [B9709](backups/B9709-directory-ahead-drops-new-worlds.md) | After clocks were ahead, `restore --all --at` deletes the worlds that have been made since |
+| [B9710](backups/B9710-directorys-era-cannot-be-chosen.md) | If the directory accepts a loss while its time is ahead, no world can be restored under its name after the cluster's loss |
+| [B9961](backups/B9961-open-reaches-an-excepted-world.md) | `restore --all --open --except` opens the excepted world too |
+| [B9962](backups/B9962-bare-world-loses-its-secret.md) | A world with no module loses its secret when it is restored onto older nodes |
+| [B9963](backups/B9963-ended-match-bars-a-tenant.md) | A tenant cannot take its worlds back to a time whose match has ended |
+| [B9964](backups/B9964-sleeper-is-replaced-without-room.md) | A sleeping world is replaced although its successor has no room |
+| [B9965](backups/B9965-namesakes-time-fires-timers.md) | A restore takes up the time of an unrelated world that had the name |
+| [B9966](backups/B9966-directory-knows-it-is-closed.md) | A world comes back open although the archived directory has its closing |
+| [K8-2](backups/K8-2-read-error-drops-unsent-log.md) | One failed read deleted a file of unsent log |
+| [K8-23](backups/K8-23-fence-outlasts-ctrl-c.md) | A world stays fenced for 30 s after `restore --replace` is interrupted |
+| [K8-31](backups/K8-31-histories-blamed-on-the-checker.md) | Two faults in random histories of restores were blamed on the checker, without proof |
+| [K8-4](backups/K8-4-another-cluster-expires-a-pending-match.md) | A cluster expires a match's archive that another cluster has left pending |
 
 ## The fleet
 
@@ -441,6 +501,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4702](fleet/B4702-drain-fails-requests.md) | A drain still fails a few requests at the drained node |
 | [B5701](fleet/B5701-status-gives-a-deleted-namesakes-nonce.md) | A node that had been away gave the nonce of a deleted namesake |
 | [B6601](fleet/B6601-zones-wait-for-a-new-controller.md) | Each new fleet controller leaves worlds in two zones for two more minutes |
+| [B8601](fleet/B8601-moves-that-cannot-end-stop-repair.md) | A drain just after a machine's death stopped repair, and itself, for good |
+| [B8602](fleet/B8602-rollout-beside-sleepers.md) | A rollout cannot finish on nodes that have more sleeping worlds than fit in memory |
+| [B8603](fleet/B8603-sleepers-bar-matches.md) | Sleeping worlds count as memory in use, so nearly empty nodes refuse every new match |
+| [B8604](fleet/B8604-zones-trusts-a-successor.md) | `reprise node zones` allowed a restart that stopped worlds, if a dead node's address had a new owner |
+| [B8905](fleet/B8905-zones-blames-every-world.md) | `reprise node zones` named hundreds of worlds when one copy was catching up, and overlooked the directory's moves |
+| [B9001](fleet/B9001-failed-timers-are-not-counted.md) | Failed timers counted towards no cap |
+| [B9002](fleet/B9002-log-lines-are-not-counted.md) | Modules' log lines counted towards no cap, and took up to 8 MiB in every world |
+| [B9003](fleet/B9003-constants-are-not-counted.md) | A module's constants were copied for every world and never counted |
+| [B9005](fleet/B9005-idle-connections-shut-the-door.md) | Idle HTTP connections kept out every WebSocket, administrator and probe |
+| [WARN-30](fleet/WARN-30-ready-without-loading-a-sleeper.md) | A node might be ready with a binary that could load no sleeping world |
+| | [Sleeping worlds can keep a dead machine's seat for over 20 s](fleet/sleepers-keep-a-dead-seat.md) |
 
 ## Messages and calls
 
@@ -482,6 +553,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4703](messages/B4703-leap-forgets-webhooks.md) | A step of the world's time made it forget its webhooks |
 | [B4704](messages/B4704-sleep-silences-alarms.md) | Sleep silenced the alerts for failed timers, failed outcomes and a stalled outbox |
 | [B5306](messages/B5306-old-webhooks-fill-the-quota.md) | The ids of webhooks that were weeks old filled a world's quota |
+| [B9103](messages/B9103-import-ignores-its-nonce.md) | An import that is told to send `Reprise-Nonce` is refused again under the same key when it does |
+| [B9106](messages/B9106-folded-header-loses-the-answer.md) | A service's 200 with a folded header is taken for a broken connection, so the call is repeated and ends as `Unknown` |
 
 ## Matches
 
@@ -521,6 +594,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B5307](matches/B5307-refused-match-blocks-a-publish.md) | Each attempt to publish kept alive the unfilled match that stopped it |
 | [B5305](matches/B5305-unfilled-match-stops-a-restore.md) | A match that was refused as too large fails `restore --all` |
 | [B5801](matches/B5801-match-of-a-fork-sends.md) | A match that was made from a staging fork sent messages to live worlds |
+| | [A match whose template is lent by a corrupt copy is refused as too large](matches/corrupt-template-is-called-too-large.md) |
 
 ## Modules and upgrades
 
@@ -582,6 +656,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4009](modules/B4009-early-typed-error-has-two-types.md) | A typed error that is named while its module loads reads as another enum's too |
 | [RP1](modules/RP1-added-due-column.md) | Adding a `due` column emptied the table |
 | [RP2](modules/RP2-timer-saves-its-row.md) | A repeating timer that saved its own row fired without end |
+| [B8705](modules/B8705-zero-passes-through-a-function.md) | A zero became a timer's period if a migration function converted its table |
+| [B8706](modules/B8706-failed-timer-keeps-its-zero.md) | A failed timer's zero became its period |
+| [B8803](modules/B8803-tenth-of-a-budget-is-too-little.md) | A tick that stops while a tenth of its budget is left never commits, if it has grown its memory |
+| [B9801](modules/B9801-upgrade-that-never-was.md) | `history` and `bisect` show the writes of an upgrade that was given up |
+| [B9802](modules/B9802-dev-leaves-out-a-library.md) | `reprise dev` silently leaves out a library crate's tables and reducers |
+| [B9803](modules/B9803-same-source-other-bytes.md) | The same source gives another module in another folder, so its upgrade reducer runs again |
+| [B9804](modules/B9804-failed-timer-is-stranded.md) | Two harmless publishes leave a failed timer that can never be put back |
+| [B9805](modules/B9805-cursor-of-another-table.md) | A job that a publish moves to another table takes its old cursor along |
+| [B9806](modules/B9806-event-of-an-upgrade.md) | An event that an upgrade reducer emits reaches no one |
+| [B9807](modules/B9807-shared-build-dir.md) | With Cargo's `build-dir` shared, a publish sends another checkout's module |
+| [B9808](modules/B9808-slices-in-one-call.md) | A job that takes several slices in one call ends twice, and visits its last rows twice |
 
 ## Queries
 
@@ -657,6 +742,26 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B4805](queries/B4805-prepared-statement-keeps-its-types.md) | A pooled connection rounds its arguments to a column's former type |
 | [B5101](queries/B5101-batch-is-dropped-after-a-publish.md) | After a publish, a driver's batch succeeded and wrote nothing |
 | [B5105](queries/B5105-whole-argument-overflows-a-float.md) | A whole argument overflows in a value for a float |
+| [B8101](queries/B8101-load-is-dated-early.md) | A view that had just been loaded was dated long before the changes that it showed |
+| [B8501](queries/B8501-join-outlasts-a-publish.md) | A live join that could match nothing stayed empty after a publish let it match |
+| [B8502](queries/B8502-join-keeps-old-index-numbers.md) | After a publish moved an index, a join lost changes on its way back from a slow lane |
+| [B8503](queries/B8503-refresh-takes-a-sample-back.md) | A result with `EVERY` went back in time when its client replaced the view's rows |
+| [B8504](queries/B8504-rate-costs-a-view-its-events.md) | A publish that only added something dropped every view with `EVERY`, and its events |
+| [B8505](queries/B8505-samples-starve-their-watcher.md) | A player whose `EVERY` query spent their allowance could not change their view |
+| [B8506](queries/B8506-outer-table-read-as-a-column.md) | In a subquery, the outer table's name was read as an inner column |
+| [B8507](queries/B8507-write-ignores-conditions-in-exists.md) | A write ignored all but the first condition inside `EXISTS` |
+| [B8508](queries/B8508-one-sample-never-has-room.md) | If a client's samples came to over 4 MiB in a round, the same queries were left out every time |
+| [B8708](queries/B8708-new-variant-costs-events.md) | A view lost events when an enum that it tested gained a variant |
+| [B9101](queries/B9101-order-by-value.md) | `ORDER BY value` sorted by an unnamed formula |
+| [B9104](queries/B9104-date-trunc-ignores-the-zone.md) | `DATE_TRUNC` ignored the session's time zone |
+| [B9203](queries/B9203-rule-forgets-a-new-variant.md) | A view stayed empty after an enum gained the first variant that its rule shows |
+| [B9303](queries/B9303-nan-disconnects-watchers.md) | One row with a NaN disconnected everyone who watched a query that computed with it |
+| [B9404](queries/B9404-shared-sample-shows-hidden-rows.md) | After a publish, a shared query with `EVERY` showed one player what only another could see |
+| [B9921](queries/B9921-open-rule-unshares-feeds.md) | A rule that excluded a variant and had a subquery gave every player a feed of their own |
+| [K8-12](queries/K8-12-long-formula-stalls-a-gateway.md) | An administrator's long formula stalled a gateway, and a wide sort was undercharged |
+| [K8-13](queries/K8-13-hidden-row-stays-in-a-sample.md) | A result with `EVERY` kept a newly hidden row until its next run |
+| [K8-9](queries/K8-9-sample-has-a-later-time.md) | A view could carry the time of a later position |
+| | [A player's frequent `EVERY` query kept their slow one stale for good](queries/frequent-sample-starves-a-slow-one.md) |
 
 ## Clients
 
@@ -782,6 +887,52 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [RP7](clients/RP7-view-too-large-to-refresh.md) | A view that was accepted could not be loaded again |
 | [RP8](clients/RP8-json-header.md) | A page could not post JSON with its usual header |
 | [B6003](clients/B6003-bad-change-sends-a-client-away.md) | A client left its node, and blamed a query that the game had got wrong |
+| [B8401](clients/B8401-first-view-is-empty.md) | A Rust game that named its first view in `Config::view` found its tables empty |
+| [B8402](clients/B8402-reordered-columns.md) | After columns traded places, C++ and Rust read one as another |
+| [B8403](clients/B8403-sample-loses-a-renamed-column.md) | A typed query with `every` lost a renamed column, and was not told |
+| [B8404](clients/B8404-cpp-join-of-many.md) | A C++ game's typed join lost all its rows once it had 1,025 partners |
+| [B8406](clients/B8406-time-out-before-the-welcome.md) | In C, one call in JSON before the welcome suspended every time-out |
+| [B8407](clients/B8407-match-drops-options.md) | A C# game that made a match lost its timestamps and its way to refresh a token |
+| [B8408](clients/B8408-another-spelling-of-a-url.md) | If a node's URL was given with a final slash or by another name, its silence stopped the player for 7 to 12 s |
+| [B8701](clients/B8701-conversion-is-forgotten.md) | Two publishes after a conversion, an old client read the converted column |
+| [B8702](clients/B8702-conversion-after-a-drop.md) | A client read a converted column if its table had lost another column before |
+| [B8703](clients/B8703-name-passes-to-another-type.md) | An old client read a new column of another type that had taken its column's name |
+| [B8704](clients/B8704-first-payload-in-a-named-column.md) | When an enum got its first payload, a named column turned from text into objects |
+| [B8801](clients/B8801-runaway-prediction-freezes-the-page.md) | One predicted call that loops over a buffer freezes the page for minutes |
+| [B8802](clients/B8802-predicted-rows-cost-their-square.md) | Predictions that write many rows take time by the square of their number, and freeze the page |
+| [B8804](clients/B8804-prediction-has-other-constants.md) | A script's constants can have other values in a prediction, so that every prediction is wrong |
+| [B8805](clients/B8805-prediction-ships-a-secret.md) | `predicted.js` had secrets that only shared a file or a statement with what a prediction uses |
+| [B8806](clients/B8806-predicted-rows-of-a-renamed-table.md) | Predicted rows stay for good if a publish renames their table |
+| [B8807](clients/B8807-moved-row-is-not-found.md) | `find` and `filter` missed the rows of an `EVERY` result once they had moved up |
+| [B8808](clients/B8808-clock-runs-ahead-of-a-slow-world.md) | After the nodes' clocks are set back, players' clocks run ahead of the world, and interpolation stops for minutes |
+| [B8809](clients/B8809-reloaded-seeker-is-never-paired.md) | In the matchmaking recipe, a player who reloaded the page was never paired |
+| [B8810](clients/B8810-reloaded-player-has-no-seat.md) | In the login queue's recipe, a player who reloaded the page was let in without a seat |
+| [B8811](clients/B8811-no-score-ranks-first.md) | In the recipe for ranks, a player with no score was ranked first |
+| [B8901](clients/B8901-held-place-is-given-up.md) | After a reboot beside a lost zone, some players waited 13 to 17 s longer than their world |
+| [B8902](clients/B8902-stranger-costs-a-held-place.md) | When a reboot took over five seconds, players left their place for a node with no copy |
+| [B8903](clients/B8903-match-waits-for-a-dead-node.md) | Making a match took 7 s for each dead node that the client happened to ask |
+| [B8904](clients/B8904-newcomer-beside-a-lost-zone.md) | While a zone was lost, some newcomers could not connect to a world that was serving |
+| [B9004](clients/B9004-resume-waits-behind-calls.md) | A player who reconnects is kept outside until their own waiting calls have run |
+| [B9102](clients/B9102-command-loses-its-nonce.md) | While the first node in `REPRISE_URL` was cut off, commands that write failed |
+| [B9301](clients/B9301-cpp-wraps-an-argument.md) | C++ committed another number than the game gave |
+| [B9304](clients/B9304-variant-named-as-a-macro.md) | A variant named `INFINITY` gives C++ bindings that do not compile |
+| [B9305](clients/B9305-two-columns-one-name.md) | In C, two columns of a result could get one name |
+| [B9501](clients/B9501-reload-loses-an-outcome.md) | A reload beside a frozen replica lost a write's outcome, so the operator paid twice |
+| [B9502](clients/B9502-console-cannot-watch-a-sorted-sample.md) | The console could not watch a query with both `ORDER BY` and `EVERY` |
+| [B9503](clients/B9503-sample-under-the-views-position.md) | A watch with `EVERY` showed changing rows under a position that never moved |
+| [B9504](clients/B9504-dead-connection-looks-healthy.md) | Lanternfall shows a dead connection as healthy, and then reports too short a gap |
+| [B9505](clients/B9505-mistyped-write-stays-unknown.md) | In the console, a mistyped write that is sent beside a frozen replica stays "unknown" for ever |
+| [B9506](clients/B9506-small-faults-of-the-pages.md) | Small faults of Lanternfall's page and the console |
+| [B9601](clients/B9601-every-on-an-older-node.md) | In a rolling upgrade, one query with `EVERY` costs a client its whole view, for good |
+| [B9602](clients/B9602-times-stand-still-on-an-older-node.md) | After a move to a node of the last release, every update has the time of the last one before the move |
+| [B9603](clients/B9603-drain-fails-players-queries.md) | A drain, or a read copy's removal, fails players' one-off queries with "ask http://…" |
+| [B9941](clients/B9941-match-on-an-isolated-page.md) | On a cross-origin isolated page, no match could be made with two URLs |
+| [B9942](clients/B9942-probes-use-up-arrivals.md) | A matchmaker's probes used up its address's arrivals |
+| [B9943](clients/B9943-probes-feed-an-overload.md) | Matches' probes fed an overload |
+| [B9944](clients/B9944-private-urls-starve-the-proxy.md) | The nodes' private URLs took the turns of a silent proxy |
+| [RP59](clients/RP59-token-that-never-comes.md) | If one call of `refreshToken` never settled, the client neither asked again nor closed |
+| | [A C# program on Mono could crash or stall as it exited](clients/mono-crashed-at-exit.md) |
+| | [A client was slow to find a world whose only known node had died](clients/only-known-node-dies.md) |
 
 ## Abuse and overload
 
@@ -853,6 +1004,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B3305](security/B3305-one-worlds-token-lists-nodes.md) | A token for one world was told every node's URL |
 | [B3306](security/B3306-recover-skips-a-later-voter.md) | `recover` said that a running voter did not answer, and had never asked it |
 | [B3307](security/B3307-old-reader-stops-recover.md) | During an upgrade, an old reader stopped `recover` with the wrong advice |
+| [B9105](security/B9105-new-key-is-refused.md) | A sound token of an issuer's new key gets a final 401 if the node has fetched the keys in the last three seconds |
+| [B9401](security/B9401-default-worlds-open-a-closed-world.md) | A closed world let in every signed-in player if `--default-worlds` had its name |
+| [B9406](security/B9406-match-sends-an-administrator-to-a-reader.md) | The answer about a match sent an administrator to a confined reader |
 
 ## The checks themselves
 
@@ -887,3 +1041,5 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [FUZZ-1](checks/FUZZ-1-rig-never-began.md) | `./x fuzz` could not start |
 | [—](checks/founding-that-no-one-witnessed.md) | A founding that no one is left to have witnessed never begins |
 | [—](checks/upgrade-of-a-full-world.md) | A player whom an upgrade put out of a full world was owed a view |
+| [B8906](checks/B8906-added-night-always-counts.md) | `launch-night --add` says that nothing was stolen, and that the night counts, whatever the generators saw |
+| | [The linter could fail by chance beside a build](checks/linter-walks-the-build-folder.md) |

@@ -1,4 +1,4 @@
-"""K8-5. The last release's command, which is $REPRISE_OLD, imports a plain CSV export. With --control this release's does."""
+"""K8-5. f116f0ee's command, which is $REPRISE_OLD, imports a plain CSV export. With --control this release's does."""
 from scene import *
 
 MODULE = """import { t, table } from "@reprise/module";
