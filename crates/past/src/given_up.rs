@@ -4,13 +4,13 @@
 //! it looks as if the world had been idle meanwhile. Only an earlier era shows that it was not.
 
 use anyhow::{Result, ensure};
-use reprise_archive::Archive;
+use reprise_archive::{Archive, Timeline};
 use reprise_types::Timestamp;
 use reprise_types::input::Input;
 use reprise_world::World;
 
 use crate::recording::batch_of;
-use crate::{Past, Point, Unrecorded, last_time};
+use crate::{Past, Point, Unrecorded, last_time, may_pass};
 
 impl Past {
     /// Fails if `world`, which this recording gives for a time, is not what an earlier era shows for it.
@@ -19,17 +19,12 @@ impl Past {
             return Ok(());
         };
         for earlier in self.recording.earlier_eras()?.into_iter().rev() {
-            let Some(last) = last_time(&earlier)?.filter(|it| *it > world.time()) else {
+            let life = earlier.life();
+            let Some(last) = self.end_of_rival(&earlier, own, world, time)? else {
                 continue;
             };
-            // A branch has no input that says where it begins.
-            let may_differ = match world.era() < own.era {
-                true => self.is_last_of_its_era(time)?,
-                false => time <= last,
-            };
-            let life = earlier.life();
             ensure!(
-                !may_differ || self.agrees_with(earlier, world, time.min(last))?,
+                self.agrees_with(earlier, world, time.min(last))?,
                 Unrecorded::GivenUp {
                     life,
                     kept: world.position(),
@@ -38,6 +33,29 @@ impl Past {
             );
         }
         Ok(())
+    }
+
+    /// The last time of an earlier era, if that may have gone on from `world` by `time`. Damage in one that cannot have
+    /// must not bar the present, so it is read last.
+    fn end_of_rival(
+        &self,
+        earlier: &Archive,
+        own: Timeline,
+        world: &World,
+        time: Timestamp,
+    ) -> Result<Option<Timestamp>> {
+        let era = earlier.life().era;
+        let last = if era == own.era {
+            // A branch has no input that says where it begins, so only a sound end speaks against it.
+            let last =
+                last_time(earlier).or_else(|it| if may_pass(&it) { Err(it) } else { Ok(None) })?;
+            last.filter(|it| time <= *it)
+        } else if world.era() <= era && self.is_last_of_its_era(time)? {
+            last_time(earlier)?
+        } else {
+            None
+        };
+        Ok(last.filter(|it| *it > world.time()))
     }
 
     /// Whether the next input after a time, if there is one, begins an era.

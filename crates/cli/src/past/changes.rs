@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use reprise_archive::{Archive, ArchiveError, Timeline};
-use reprise_past::{Commit, ForeignPosition, LEAST_SUCCESSOR_POSITION, MissingTable, Past};
+use reprise_past::{Commit, ForeignPosition, LEAST_SUCCESSOR_POSITION, MissingTable, Past, Point};
 use reprise_types::{Escaped, LogIndex, Position};
 
 use super::change_sql::SqlWriter;
@@ -122,7 +122,10 @@ impl Changes {
         loop {
             let lives = self.follow.then(|| self.source.lives(&self.world));
             let rivals = lives.map(|it| Rivals::among(&it?)).transpose()?;
-            match self.source.open(&self.world, Namesakes::TakeLatest) {
+            match self
+                .source
+                .open(&self.world, Namesakes::TakeLatest(Point::End))
+            {
                 Err(error) if self.follow && error.is::<Unopened>() => {
                     if !std::mem::replace(&mut has_waited, true) {
                         eprintln!("note: waiting, since {error:#}");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Birth, Bucket, Timeline};
-use reprise_past::{LEAST_SUCCESSOR_POSITION, last_time, may_be_unopened};
+use reprise_past::{LEAST_SUCCESSOR_POSITION, Point, last_time, may_be_unopened};
 use reprise_types::{FoundingId, LogIndex, Timestamp};
 
 use super::{Namesakes, past_of};
@@ -103,12 +103,12 @@ impl Lineage {
         ensure!(count > 0, "none of them was ever opened");
         let problem = format!("{count} worlds have been named `{name}`");
         ensure!(
-            count == 1 || namesakes == Namesakes::TakeLatest,
+            count == 1 || namesakes != Namesakes::Refuse,
             problem.clone()
         );
         let life = self.life_of(count - 1)?;
-        if namesakes == Namesakes::TakeLatest {
-            self.check_not_replaced(&self.worlds[count - 1])?;
+        if let Namesakes::TakeLatest(point) = namesakes {
+            self.check_not_replaced(&self.worlds[count - 1], point)?;
         }
         if count > 1 {
             eprintln!("note: {problem}, and this is the latest; {ADVICE}");
@@ -116,13 +116,20 @@ impl Lineage {
         Ok(life)
     }
 
-    /// A restored world has a folder for an archive interval or more before that has its log.
-    fn check_not_replaced(&self, world: &Namesake) -> Result<()> {
+    /// A restored world has a folder for an archive interval or more before that has its log. A position, or a time before
+    /// that, is still the earlier world's.
+    fn check_not_replaced(&self, world: &Namesake, point: Point) -> Result<()> {
         for life in self.may_have_run()? {
             let next = Namesake::read(std::slice::from_ref(&life), true)?;
             let is_here = next.cluster().is_some() && next.cluster() == world.cluster();
+            let born = next.birth.as_ref().map(|it| it.time);
+            let is_meant = point
+                .time()
+                .map_or(point == Point::End, |it| Some(it) >= born);
             ensure!(
-                !(next.follows(world) && (is_here || world.present().deletion()?.is_some())),
+                !(is_meant
+                    && next.follows(world)
+                    && (is_here || world.present().deletion()?.is_some())),
                 Unopened(life.life())
             );
         }

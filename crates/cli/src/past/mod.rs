@@ -75,7 +75,8 @@ pub(crate) fn only_with_at(flag: clap::Arg) -> clap::Arg {
 /// What to do if several worlds have had the name, and the command line does not say which.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Namesakes {
-    TakeLatest,
+    /// For a reader that goes as far as this point.
+    TakeLatest(Point),
     Refuse,
 }
 
@@ -97,7 +98,9 @@ struct Passage {
 
 impl Passage {
     fn open(&self) -> Result<(Past, Span)> {
-        let past = self.source.open(&self.world, Namesakes::TakeLatest)?;
+        let past = self
+            .source
+            .open(&self.world, Namesakes::TakeLatest(self.to))?;
         let (from, to) = (self.from, self.to);
         Ok((past, Span { from, to }))
     }

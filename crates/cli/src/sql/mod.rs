@@ -198,7 +198,7 @@ impl Sql {
 
     fn select(&self, query: &str, output: Output) -> Result<()> {
         let answer = if let Some(point) = self.at {
-            let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
+            let past = (self.source).open(&self.target.world, Namesakes::TakeLatest(point))?;
             reprise_types::json::from_rows(&state_at(&past, point, &self.target)?.query(query)?)?
         } else {
             let freshness = if self.local { "local" } else { "latest" };

@@ -136,7 +136,7 @@ impl Export {
     }
 
     fn write_past(&self, point: Point, out: &mut impl Write) -> Result<()> {
-        let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
+        let past = (self.source).open(&self.target.world, Namesakes::TakeLatest(point))?;
         let state = state_at(&past, point, &self.target)?;
         let tables = state.world.tables();
         let id = (tables.schema().table_id(&self.table))

@@ -43,6 +43,10 @@ fn a_world_that_awaits_its_restore_takes_no_order_and_its_feed_waits_for_it() {
     });
     let latest = operator.reads(&["sql", "--at=latest", "SELECT text FROM note"]);
     assert_says(latest.unwrap_err(), "has yet to open");
+    wait_until("the old life's log", || {
+        let then = ["sql", &format!("--at={position}"), "SELECT text FROM note"];
+        operator.reads(&then).is_ok_and(|it| it.contains("kept"))
+    });
     let mut feed = operator.command(&["changes", "--tables=note", "--follow"]);
     let mut feed = feed
         .stdout(Stdio::piped())

@@ -210,6 +210,23 @@ fn a_position_that_it_has_given_up_takes_no_worlds_place_unless_a_loss_is_accept
 }
 
 #[test]
+fn damage_in_what_was_given_up_bars_no_later_time() {
+    passes(|fleet| {
+        fleet.play("west");
+        let old = fleet.game("west").archive.clone();
+        lose_entries(fleet, 1);
+        let (position, after) = (fleet.play("west"), fleet.point());
+        fleet.play("west");
+        let last = old.segments(LogIndex(0)).unwrap().pop().unwrap();
+        fleet.bucket.contents().insert(old.path(last), Bytes::new());
+
+        let state = past_of(&fleet.game("west").archive).state_at(after);
+
+        assert_eq!(state.unwrap().world.position(), position);
+    });
+}
+
+#[test]
 fn a_loss_that_has_given_up_nothing_leaves_every_time() {
     passes(|fleet| {
         fleet.wait(3600);
