@@ -99,7 +99,7 @@ pub(super) fn settle(
             let is_of_the_line =
                 |it: &LifeId| Ok(*it != from && line_of(ledger, facts, it)? == line()?);
             let archived = archived_namesake(flags, (&name, &from, &own), access, is_of_the_line)?;
-            let listed = last_listed(facts, ledger, &from, &name);
+            let listed = last_listed(facts, ledger, &from);
             later.splice(..0, listed.into_iter().chain(archived));
         }
         Ok((name, decide(access, own, later)))
@@ -149,7 +149,7 @@ pub(super) fn of_copy(flags: &Restore, origin: &Origin) -> Result<WorldSettings>
         true => None,
         false => {
             let facts = flags.source.recordings(Arc::new(Threads(flags.jobs)))?;
-            last_listed(&facts, None, &origin.life, old)
+            last_listed(&facts, None, &origin.life)
         }
     };
     Ok(decide(
@@ -215,18 +215,13 @@ fn holders(flags: &Restore, site: &Site, plan: &Plan) -> Result<BTreeMap<String,
     Ok(pending.chain(listed).collect())
 }
 
-/// The world that had a name when the cluster of a life was lost. Its closing may have reached the archive of the
+/// The world that had a life's name when its cluster was lost. Its closing may have reached the archive of the
 /// directory, and not its own. A directory that is damaged holds up no world.
-fn last_listed(
-    facts: &dyn Facts,
-    ledger: Option<&Ledger>,
-    life: &LifeId,
-    name: &str,
-) -> Option<Later> {
+fn last_listed(facts: &dyn Facts, ledger: Option<&Ledger>, life: &LifeId) -> Option<Later> {
     let cluster = facts.birth(life).ok()??.cluster;
     let is_lost = ledger.is_none_or(|it| it.cluster != cluster);
     let last = is_lost.then(|| facts.directory(cluster, Point::End).ok()?.state())??;
-    let world = reprise_directory::find(&last.tables, name)?;
+    let world = reprise_directory::find(&last.tables, &life.name)?;
     Some(Later::new(
         reprise_directory::settings(&last.tables, world.id),
         false,
