@@ -33,4 +33,6 @@ Where a player loses sight of rows all the time, as under fog of war, their quer
 
 ## Left
 
+The simulator's gaps are all under a second, so it makes no checks. With a check every 25 ms instead, 360 seeds passed, and seven of them ran a sample early.
+
 In a table so busy that the second step gives up, an early sample shows that *someone* may have lost a row in that second.

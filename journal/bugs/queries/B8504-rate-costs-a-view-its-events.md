@@ -9,7 +9,7 @@
 **Fix.** It is [planned again from its text](../../decisions/carrying-views-by-their-names.md), if the tables that it names have the same readers and its result the same columns. The gateway's series takes the new plan and keeps its turn.
 With the old numbers, it would have come due by other tables' changes.
 
-**Left.** `SELECT * … EVERY` is still loaded again when its table gains a column.
+**Left.** `SELECT * … EVERY` is still loaded again when its table gains a column. `a_result_whose_own_columns_grow_outlasts_the_publish_too` shows that, and is expected to fail.
 
 **Cost.** One planning of each such text at a publish that touches its tables.
 

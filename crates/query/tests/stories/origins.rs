@@ -174,3 +174,19 @@ fn a_shared_series_is_never_run_under_a_rule_or_as_an_administrator() {
     assert_eq!(ended, [feed]);
     assert!(sample(&game, BOB).is_err());
 }
+
+/// What is left of B8504 and B8708. A client cannot be told that a result's columns have changed.
+#[test]
+#[should_panic = "the view is dropped"]
+fn a_result_whose_own_columns_grow_outlasts_the_publish_too() {
+    let mut game = market(None);
+    game.watch(ANN, "SELECT id, stage FROM item");
+    game.watch(ANN, "SELECT * FROM offer EVERY 1 S");
+
+    let ended = publish(&mut game, |new| {
+        add_stage(new);
+        new.tables[1].columns.push(Field::new("worth", Type::U8));
+    });
+
+    assert!(ended.is_empty(), "the view is dropped, with its events");
+}
