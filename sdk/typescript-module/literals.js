@@ -18,7 +18,7 @@ const CONSTANT = String.raw`(?:"[^"\\]*"|\d[\d.e]*)`;
 const STEP = new RegExp(String.raw`\??\.${WORD}|(?:\?\.)?\[${CONSTANT}\]`, "gu");
 /** A marked variable, with any pattern that takes it, the steps into it, and what follows those. */
 const USE = new RegExp(
-  String.raw`(?:(\{[^{}]*\}) = )?object\$(\d+)\$((?:${STEP.source})*)([,;(]|\?\.\()?`,
+  String.raw`(?:(?<=(?:var|let|const|,) )(\{[^{}]*\}) = )?object\$(\d+)\$((?:${STEP.source})*)([,;(]|\?\.\()?`,
   "gu",
 );
 const KEY = new RegExp(

@@ -13,8 +13,11 @@ import { entriesOf, hasThis, PRINTING, partsOf, readsOf, trimmed } from "./liter
 const NAME = /[\p{ID_Continue}$]+/gu;
 const DECLARATION = /^(?:var|let|const|class|(?:async )?function\*?) ([^\s(;]+)/;
 const FUNCTION = /^(?:function|\S+ \S+ = (?:\(.*\) =>|function))/;
+const CLASS = /^(?:\S+ \S+ = )?class\b/;
+const STATIC = /^ {2}static [\w$]+\(/m;
 const OBJECT = /^(?:var|let|const) [^\s[{]+ = (?:Object\.freeze\()?\{/;
 const CALL = /(?<![\w$.])([\p{ID_Continue}$]+)(?:\.[\w$]+)*\(/gu;
+const PARAMETERS = /(?<!\b(?:if|for|while|switch|catch) )\(([^()]*)\) (?:=>|\{)/g;
 const MUTATORS = "set|add|delete|clear|push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin";
 
 /**
@@ -196,45 +199,67 @@ function checkUnneeded(statement, variables, all) {
 }
 
 /**
- * Some code, and the text of each function that it names, however indirectly.
- * @type {(code: string, all: Statement[]) => Set<string>}
+ * Some code, and the text of each function that it names, however indirectly. `isRun` may add other declarations.
+ * @type {(code: string, all: Statement[], isRun?: (it: Statement, by: string) => boolean) => Set<string>}
  */
-function reachedFrom(code, all) {
+function reachedFrom(code, all, isRun = () => false) {
   const reached = new Set([code]);
   for (const text of reached) {
     const names = new Set(text.match(NAME));
-    const callees = all.filter((it) => names.has(it.declares ?? "") && FUNCTION.test(it.text));
-    for (const callee of callees) reached.add(callee.text);
+    for (const it of all.filter((it) => names.has(it.declares ?? "")))
+      if (FUNCTION.test(it.text) || isRun(it, text)) reached.add(it.text);
   }
   return reached;
 }
 
 /**
- * Tests whether working a value out may change one of the variables that matter. It may by calling one that a call has
- * made, as a generator of random numbers is.
+ * Tests whether working a value out may change one of the variables that matter. It may by a function, a constructor or
+ * a method, by handing one to a function, or by calling one that a call has made, as a generator of random numbers is.
  * @type {(own: Statement[], matters: Test) => Test}
  */
 function effectsOn(own, matters) {
   const variables = own.flatMap(variablesOf).filter(matters);
-  const made = new Set(
-    own
-      .filter((it) => it.text.endsWith(");") && !FUNCTION.test(it.text) && !OBJECT.test(it.text))
-      .flatMap(variablesOf),
-  );
-  const affects = (/** @type {string} */ text) => {
-    const names = new Set(text.match(NAME));
-    const called = new Set(Array.from(text.matchAll(CALL), (it) => it[1]));
-    return variables.some(
-      (it) => names.has(it) && (changes(text, it) || (made.has(it) && called.has(it))),
+  const namesOf = (/** @type {Test} */ isOne) =>
+    new Set(own.filter((it) => isOne(it.text)).flatMap(variablesOf));
+  const made = namesOf((it) => it.endsWith(");") && !FUNCTION.test(it) && !OBJECT.test(it));
+  const stateful = namesOf((it) => (OBJECT.test(it) || STATIC.test(it)) && changes(it, "this"));
+  const holders = namesOf((it) => OBJECT.test(it) || /^\S+ \S+ = (?:\[|new )/.test(it));
+  const isRun = (/** @type {Statement} */ it, /** @type {string} */ by) =>
+    CLASS.test(it.text) || (OBJECT.test(it.text) && calledIn(by).has(it.declares));
+
+  return (value) => {
+    if (!/[(=]|\+\+|--/.test(value)) return false;
+    const reached = [...reachedFrom(value, own, isRun)];
+    const changesArgument = reached.some((it) =>
+      parametersOf(it).some((name) => changes(it, name)),
     );
+    return reached.some((text) => {
+      // Within a class, esbuild puts an underscore before its name.
+      const [names, called] = [new Set(text.match(NAME)), calledIn(text)];
+      const isChanged = (/** @type {string} */ it) =>
+        changes(text, it) ||
+        (CLASS.test(text) && changes(text, `_${it}`)) ||
+        (called.has(it) && (made.has(it) || stateful.has(it))) ||
+        (changesArgument && holders.has(it));
+      return variables.some((it) => names.has(it) && isChanged(it));
+    });
   };
-  return (value) => /[(=]|\+\+|--/.test(value) && [...reachedFrom(value, own)].some(affects);
+}
+
+/** @type {(text: string) => Set<string | undefined>} */
+function calledIn(text) {
+  return new Set(Array.from(text.matchAll(CALL), (it) => it[1]));
+}
+
+/** @type {(text: string) => string[]} */
+function parametersOf(text) {
+  return Array.from(text.matchAll(PARAMETERS), (it) => it[1]?.match(NAME) ?? []).flat();
 }
 
 /** @type {(text: string, variable: string) => boolean} */
 function changes(text, variable) {
   const name = variable.replaceAll("$", "\\$");
-  const path = `(?<![\\w$.])${name}(?:\\.[\\w$]+|\\[.*?\\])*`;
+  const path = `(?<![\\w$.]|\\b(?:var|let|const) )${name}(?:\\.[\\w$]+|\\[.*?\\])*`;
   const assigned = `${path}(?: (?:[-+*/%&|^?]*|<<|>>>?)= |\\+\\+|--|\\.(?:${MUTATORS})\\()|(?:\\+\\+|--)${path}`;
   return new RegExp(`${assigned}|(?:assign|defineProperty|__export)\\(${name},`).test(text);
 }

@@ -366,12 +366,8 @@ impl Api<'_> {
                 pending.synced_state = state;
                 // A repeat's answer must not be taken for that of a later sync.
                 let (_, is_repeated) = pending.sync_asked;
-                let ticket = if is_repeated {
-                    self.host.issue_ticket()
-                } else {
-                    ticket
-                };
-                self.proceed(ticket, pending);
+                let fresh = is_repeated.then(|| self.host.issue_ticket());
+                self.proceed(fresh.unwrap_or(ticket), pending);
             }
             (Done::Compiled(Ok(module)), _) => {
                 (pending.compiled, pending.ready_at) = (Some(module), self.now);

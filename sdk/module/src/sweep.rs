@@ -109,7 +109,11 @@ impl Tx {
         }
         if !has_ended || repeating.is_some() {
             self.table().upsert(&job)?;
+            if repeating.is_some() {
+                self.fired = Some((J::declaration().id(), job.to_packed()));
+            }
         } else if began != Cursor::default()
+            && !has_period::<J>(&job.to_packed())
             && (self.stored_row(&job)).is_some_and(|mut it| *it.progress().0 == began)
         {
             // An earlier slice of this call has stored the job, which would visit these rows again.
@@ -121,12 +125,8 @@ impl Tx {
     /// There is none unless this call is for a row of the job's table, and that row has a period.
     fn repeating<J: Job>(&self, job: &J) -> Option<Repeating> {
         let (_, fired) = (self.fired.as_ref()).filter(|it| it.0 == J::declaration().id())?;
-        let (Type::Struct(columns), every) = (J::ty(), J::declaration().every?) else {
-            unreachable!("a table is a struct")
-        };
-        let has_period = row::column(&columns, fired, every) != None::<Duration>.to_packed();
-        has_period.then(|| Repeating {
-            columns,
+        has_period::<J>(fired).then(|| Repeating {
+            columns: columns_of::<J>(),
             fired: fired.clone(),
             given: job.to_packed(),
         })
@@ -147,13 +147,26 @@ impl Tx {
     }
 }
 
+fn columns_of<J: Job>() -> Vec<Field> {
+    let Type::Struct(columns) = J::ty() else {
+        unreachable!("a table is a struct")
+    };
+    columns
+}
+
+fn has_period<J: Job>(packed: &[u8]) -> bool {
+    (J::declaration().every).is_some_and(|every| {
+        row::column(&columns_of::<J>(), packed, every) != None::<Duration>.to_packed()
+    })
+}
+
 fn key_of(job: &impl Job) -> Vec<u8> {
     let mut key = Vec::new();
     job.pack_key(&mut key);
     key
 }
 
-/// A job that repeats, packed as it was when it fired, and when it was given to a sweep.
+/// A job that repeats, packed as it was when it fired or its latest slice stored it, and when it was given to a sweep.
 struct Repeating {
     columns: Vec<Field>,
     fired: Vec<u8>,

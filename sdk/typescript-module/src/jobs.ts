@@ -18,7 +18,7 @@ const TIME_BYTES = 8;
 type Job = Record<string, unknown>;
 type Jobs = Table<Job, unknown[], unknown>;
 
-/** The repeating job that this call is for, as it was when it fired. */
+/** The repeating job that this call is for, as it was when it fired, or as its latest slice stored it. */
 let firing: { table: TableDeclaration; columns: string[] } | undefined;
 
 export function sweep(
@@ -70,11 +70,18 @@ export function sweep(
   }
   job[cursorColumn] = hasEnded ? new Uint8Array() : cursorAt(reached, over.declaration.name);
   job[dueColumn] = hasEnded ? (nextSweep ?? job[dueColumn]) : (engine.tx as Tx).time + PAUSE_US;
-  if (fired ? stored : !hasEnded) this.upsert(job);
-  // An earlier slice of this call may have stored the job, which would visit these rows again.
-  else if (began.length > 0 && `${storedRow(this, job)?.[cursorColumn]}` === `${began}`)
-    this.delete(...keyOf(this, job));
+  if (fired ? stored : !hasEnded) {
+    this.upsert(job);
+    if (fired) firing = { table: this.declaration, columns: packColumns(row, job) };
+  } else if (began.length > 0 && !hasPeriod(this.declaration, job)) {
+    // An earlier slice of this call may have stored the job, which would visit these rows again.
+    if (`${storedRow(this, job)?.[cursorColumn]}` === `${began}`) this.delete(...keyOf(this, job));
+  }
   return hasEnded;
+}
+
+function hasPeriod({ row, every }: TableDeclaration, job: Job): boolean {
+  return (job[row.names[every] ?? ""] ?? null) !== null;
 }
 
 /** Notes a timer's row as it fires, if it is a job that repeats. */

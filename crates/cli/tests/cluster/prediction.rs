@@ -157,6 +157,11 @@ fn a_secret_is_left_out_although_it_shares_a_file_an_object_or_a_statement_with_
         ),
         (commented, ["größe.inner.say()", "größe.code"]),
         (
+            r#"const trim = (it) => it.trim(); class Rule { word; constructor(it) { this.word = trim(it); } }
+            const rules = { a: new Rule("PUBLIC"), b: new Rule("SECRET") };"#,
+            ["rules.a.word", "rules.b.word"],
+        ),
+        (
             r#"enum K { A, B } const by = { [K.A]: "PUBLIC", [K.B]: "SECRET" };"#,
             ["by[K.A]", "by[K.B]"],
         ),
@@ -184,14 +189,51 @@ fn a_property_stays_if_a_prediction_can_reach_it_in_any_way() {
         const got = { word: "PUBLIC-8", get said() { return /"/.source + this.word + '"'; } };
         const all: string[] = [], item = (word: string) => all.push(word);
         const items = { first: item("PUBLIC-9"), last: item("") }, [one, two] = [item("PUBLIC-10"), item("")];
-        const size = ["PUBLIC-11", ""], [width, height] = size;"#;
+        const size = ["PUBLIC-11", ""], [width, height] = size;
+        const both = { a: 1, b: "PUBLIC-12" };
+        function chained() { let a, all; all = { a } = both; return all.b + a; }"#;
     let public = "spread.word + held.say() + lent.loud() + keyed[key.trim()] + defaulted() + borrowed.say() \
-        + derived.say() + got.said + items.last + two + width";
+        + derived.say() + got.said + items.last + two + width + chained()";
 
     let predicted = predicted_with(head, [public, "one + height"]).unwrap();
 
-    for number in 1..=11 {
+    for number in 1..=12 {
         assert!(predicted.contains(&format!("PUBLIC-{number}")), "{number}");
+    }
+}
+
+#[test]
+fn an_unread_property_stays_if_working_it_out_changes_what_a_prediction_reads() {
+    for (head, make) in [
+        (
+            "class Item { static n = 0; id = Item.n++; constructor(word: string) {} }",
+            "new Item",
+        ),
+        (
+            "let n = 0; class Item { id = n++; constructor(word: string) {} }",
+            "new Item",
+        ),
+        (
+            "const ids = { n: 0, next(word: string) { return { id: this.n++ }; } };",
+            "ids.next",
+        ),
+        (
+            "class Ids { static n = 0; static next(word: string) { return { id: this.n++ }; } }",
+            "Ids.next",
+        ),
+        (
+            "const seed = { n: 0 }; function roll(from, word) { return { id: from.n++ }; }",
+            "((word) => roll(seed, word))",
+        ),
+    ] {
+        let head = format!(
+            r#"{head} const items = {{ first: {make}("PUBLIC"), last: {make}(""), code: "SECRET" }};"#
+        );
+
+        let predicted = predicted_with(&head, ["items.last.id", "items.code"]).unwrap();
+
+        assert!(predicted.contains("PUBLIC"), "{head}");
+        assert!(!predicted.contains("SECRET"), "{head}");
     }
 }
 

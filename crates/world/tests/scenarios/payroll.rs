@@ -509,3 +509,28 @@ fn a_job_that_takes_several_slices_in_one_call_visits_each_row_once() {
     let paid = Vec::from_iter((0..PURSES).map(|id| (id, 20)));
     assert_eq!(rows::<(u32, u32)>(&stage, "purse"), paid);
 }
+
+#[test]
+fn a_repeating_job_keeps_what_each_of_the_slices_of_one_call_wrote_to_its_row() {
+    let mut stage = payroll();
+    value(stage.ask(invoke("begin_wages", (SECOND, 0_u16))));
+
+    stage.wait(MILLISECOND * 10);
+
+    assert_eq!(
+        rows::<(u8, Timestamp, Duration, Blob, u16, u32)>(&stage, "wages"),
+        [(0, START + SECOND, SECOND, Blob(Vec::new()), 0, PURSES)]
+    );
+}
+
+#[test]
+fn a_repeating_job_stays_if_another_reducer_takes_it_to_its_end() {
+    let mut stage = payroll();
+    value(stage.ask(invoke("begin_wages", (SECOND, 200_u16))));
+    stage.wait(MILLISECOND * 10);
+
+    value(stage.ask(invoke("count_wages", ())));
+
+    let jobs = rows::<(u8, Timestamp, Duration, Blob, u16, u32)>(&stage, "wages");
+    assert_eq!(jobs.len(), 1);
+}

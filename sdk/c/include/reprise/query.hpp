@@ -183,11 +183,13 @@ template <class Row> class Query {
         Query next = step("join").where(own.is("IN (SELECT " + (theirs.sql() + partners.clauses()) + ")"));
         next.has_subquery = true;
         next.joined.reset();
-        // A subquery may find only 1,024 values. A join has no such limit, but needs indexes, and repeats a row for each partner.
+        // A subquery may find only 1,024 values. A join has no such limit, but needs indexes, and repeats a row for
+        // each partner.
         bool is_plain = !has_subquery && !partners.has_subquery && !partners.most;
         if (is_plain && own.index != Index::Absent && theirs.index == Index::Unique) {
             std::string table = Shape<Other>::name;
-            next.joined = Joined{" JOIN \"" + table + "\" b ON " + own.sql() + " = " + of_partner(theirs.sql()), filter};
+            next.joined =
+                Joined{" JOIN \"" + table + "\" b ON " + own.sql() + " = " + of_partner(theirs.sql()), filter};
             if (partners.filter) next.joined->add({of_partner(partners.filter->sql), partners.filter->joiner});
         }
         return next;

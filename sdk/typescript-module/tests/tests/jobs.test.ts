@@ -66,6 +66,30 @@ test("a job that takes several slices in one call visits each row once", async (
   assert.deepEqual([await gold(world), await world.rows(paydays)], [[1, 1, 1, 1, 1], []]);
 });
 
+test("a repeating job keeps what each of the slices of one call wrote to its row", async () => {
+  const count = "() => paydays.update({ ...paydays.get(0), paid: paydays.get(0).paid + 1 })";
+  const before = `while (!paydays.sweep(job, purses, 2, ${count})); return;`;
+  const world = await start("1000000n", 9, "", { before });
+
+  await world.wait(seconds(0.5));
+
+  const [job] = await world.rows(paydays);
+  assert.deepEqual([job?.due, job?.paid], [START + seconds(1), 5]);
+});
+
+test("a repeating job stays if another reducer takes it to its end", async () => {
+  const before = `if (job.id === 0) {
+    const other = { ...job, id: 1, every: 1000000n };
+    while (!paydays.sweep(other, purses, 2, () => {}));
+  }
+  return;`;
+  const world = await start("null", 9, "", { before });
+
+  await world.wait(seconds(0.5));
+
+  assert.equal((await world.rows(paydays)).length, 1);
+});
+
 test("a job cannot sweep a range of an index", async () => {
   const world = await start("null", 9, "paydays.sweep(job, purses.by.key.equal(2), 9, () => {});");
 

@@ -135,10 +135,30 @@ pub fn begin_wages(tx: &mut Tx, every: Duration, slice_rows: u16) -> Result {
     })?)
 }
 
-/// After one payment it changes its period, and after two it deletes itself.
+/// Takes every slice in one call, and counts the purses in the job's stored row.
+#[reducer]
+pub fn count_wages(tx: &mut Tx) -> Result {
+    let stored = |tx: &mut Tx| tx.wages().get(0).ok_or("no wages");
+    loop {
+        let job = stored(tx)?;
+        let ended = tx.sweep(job, 1, |tx, _, _: Purse| {
+            let job = stored(tx)?;
+            let paid = job.paid + 1;
+            Ok(tx.wages().update(&Wages { paid, ..job })?)
+        })?;
+        if ended.is_some() {
+            return Ok(());
+        }
+    }
+}
+
+/// After one payment it changes its period, and after two it deletes itself. With slices of no rows it only counts.
 #[reducer(background)]
 pub fn pay_wages(tx: &mut Tx, wages: Wages) -> Result {
     let slice_rows = wages.slice_rows.into();
+    if slice_rows == 0 {
+        return count_wages(tx);
+    }
     if tx.payment().count() > 0 {
         let (stored, every) = (tx.wages().get(0).ok_or("no wages")?, Duration::from_secs(7));
         tx.wages().update(&Wages { every, ..stored })?;
