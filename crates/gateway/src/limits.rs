@@ -109,10 +109,14 @@ pub(crate) const CLOSED_SOCKET_TIME: Duration = Duration::from_secs(1);
 /// The queries with `EVERY` that are run together, and the least time between two such rounds of a world.
 pub(crate) const MAX_SAMPLES_PER_ROUND: usize = 1024;
 pub(crate) const LEAST_SAMPLE_ROUND_GAP: Duration = Duration::from_millis(10);
-/// One that is under a rule is run at least this soon after a row has left its player's sight...
+/// One that is under a rule is checked this often for a row that has left its player's sight...
 pub(crate) const SIGHT_CHECK_GAP: Duration = Duration::from_secs(1);
 /// ...and finding that out may take this many rows more than a run.
 pub(crate) const SIGHT_CHECK_ROWS: usize = 1024;
+/// After such an early run it is not checked for this long...
+pub(crate) const EARLY_SAMPLE_GAP: Duration = Duration::from_secs(5);
+/// ...or for this long for each row that it read, which is a hundredth of the usual allowance.
+pub(crate) const EARLY_SAMPLE_GAP_PER_ROW: Duration = Duration::from_micros(250);
 /// Those that no watcher could pay for are tried again together, at each multiple of this.
 pub(crate) const UNPAID_SAMPLE_RETRY_US: i64 = 50_000;
 /// Each has rounds of its own: the queries that read up to so many rows. A player's read no more than the third.

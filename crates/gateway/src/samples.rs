@@ -25,8 +25,9 @@ pub(super) use self::delivery::Deliveries;
 use self::turns::Turns;
 use super::Gateway;
 use crate::limits::{
-    LEAST_SAMPLE_ROUND_GAP, LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES,
-    SAMPLE_TURN_ROWS, SIGHT_CHECK_GAP, SIGHT_CHECK_ROWS, UNPAID_SAMPLE_RETRY_US,
+    EARLY_SAMPLE_GAP, EARLY_SAMPLE_GAP_PER_ROW, LEAST_SAMPLE_ROUND_GAP,
+    LEAST_UNSWEPT_SAMPLE_WATCHERS, MAX_SAMPLES_PER_ROUND, SAMPLE_SIZES, SAMPLE_TURN_ROWS,
+    SIGHT_CHECK_GAP, SIGHT_CHECK_ROWS, UNPAID_SAMPLE_RETRY_US,
 };
 
 /// A view has one for each such query, and drops it to be sent no more.
@@ -102,6 +103,9 @@ impl Series {
         if self.due_at >= self.run_at {
             // One that is late does not make up for it, and still leaves half a gap.
             self.run_at = (self.due_at + gap).max(now + gap / 2);
+        } else if let &SampleOutcome::Taken { rows, .. } = outcome {
+            let rest = EARLY_SAMPLE_GAP_PER_ROW.saturating_mul(rows.try_into().unwrap_or(u32::MAX));
+            return self.run_at.min(now + rest.max(EARLY_SAMPLE_GAP));
         }
         self.next_due(now)
     }
@@ -509,6 +513,38 @@ mod tests {
         let tables = requests.iter().flat_map(|it| it.query.tables());
         assert_eq!(BTreeSet::from_iter(tables), [TableId(1)].into());
         assert_eq!(requests.len(), 1);
+    }
+
+    #[test]
+    fn early_runs_take_little_of_an_allowance_however_often_rows_are_lost() {
+        let mut ruled = Schema::clone(&schema(&["spot"]));
+        ruled.tables[0].visibility = Visibility::Rule("id > 5".into());
+        let (catalog, player) = (Catalog::new(ruled.into()).unwrap(), Identity::guest(1));
+        let query = catalog.live("SELECT * FROM spot EVERY 3600 S", player);
+
+        for (rows, runs_in_a_minute) in [(10, 12), (100_000, 3)] {
+            let (mut sampling, watcher) =
+                (Sampling::default(), (Ticket(1), QueryId(0), player.into()));
+            let query = query.clone().unwrap();
+            let _watched = sampling.add(WORLD, watcher, query, [Position(0); 2], Moment(0));
+            let series = sampling.of(WORLD).series.get_mut(&1).unwrap();
+            let outcome = SampleOutcome::Taken {
+                digests: Digests::default(),
+                difference: None,
+                whole: None,
+                rows,
+            };
+            let first = series.next_due(Moment(0));
+            let runs = std::iter::successors(Some(first), |&now| {
+                series.due_at = now;
+                Some(series.note_outcome(&outcome, 0, now))
+            });
+
+            assert_eq!(
+                runs.take_while(|it| it.0 <= 60_000_000).count(),
+                runs_in_a_minute
+            );
+        }
     }
 
     #[test]

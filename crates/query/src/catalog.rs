@@ -18,7 +18,7 @@ use crate::limits::{
 };
 use crate::live::audit::{check, seal_of};
 use crate::live::{Sampling, Text};
-use crate::plan::{Cover, Filter, MissingIndex, Names, RowRef, Scope, Selection};
+use crate::plan::{Cover, Filter, MissingIndex, RowRef, Scope, Selection};
 use crate::sql::{self, Argument, Arguments, Condition, Select, SqlType};
 use crate::{Budget, LiveQuery, Query, Sample, bad_query};
 
@@ -39,8 +39,6 @@ pub struct Catalog {
     rules: Vec<Option<Condition>>,
     /// By table too.
     covers: Vec<Cover>,
-    /// By table, what its rule names.
-    rule_names: Vec<Names>,
     /// Of those.
     seal: u64,
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
@@ -88,7 +86,6 @@ impl Catalog {
         let rules: Vec<_> = schema.tables.iter().map(parse).collect::<Result<_, _>>()?;
         let mut catalog = Self {
             covers: vec![Cover::default(); rules.len()],
-            rule_names: Vec::new(),
             seal: 0,
             declarations: None,
             client_schema: schema.clone(),
@@ -100,7 +97,6 @@ impl Catalog {
             shared: RwLock::default(),
         };
         let mut covers = catalog.covers.clone();
-        let mut rule_names = vec![Names::default(); covers.len()];
         for (id, table) in (0..).map(TableId).zip(&catalog.schema.tables) {
             if let Some(rule) = catalog.rule(id) {
                 // Whether a rule binds does not depend on who is asking.
@@ -111,13 +107,12 @@ impl Catalog {
                     Err(error) if error.code == ErrorCode::QueryTooCostly => {}
                     bound => drop(bound.map_err(|error| bad_rule(table, &error))?),
                 }
-                rule_names[usize::from(id.0)] = scope.bound().names;
                 let mut scope = Scope::new(&catalog, Identity::WORLD);
                 scope.add(&table.name, id)?;
                 covers[usize::from(id.0)] = scope.bind_cover(rule).unwrap_or_default();
             }
         }
-        (catalog.covers, catalog.rule_names) = (covers, rule_names);
+        catalog.covers = covers;
         catalog.seal = catalog.seal_of_rules();
         Ok(catalog)
     }
@@ -240,7 +235,7 @@ impl Catalog {
     }
 
     fn seal_of_rules(&self) -> u64 {
-        seal_of((format!("{:?}", self.rules), &self.covers, &self.rule_names))
+        seal_of((format!("{:?}", self.rules), &self.covers))
     }
 
     pub(crate) fn cover(&self, table: TableId) -> &Cover {
@@ -419,10 +414,6 @@ impl Catalog {
 
     pub(crate) fn rule(&self, table: TableId) -> Option<&Condition> {
         self.rules[usize::from(table.0)].as_ref()
-    }
-
-    pub(crate) fn names_in_rule(&self, table: TableId) -> &Names {
-        &self.rule_names[usize::from(table.0)]
     }
 
     pub(crate) fn find_table(&self, name: &str, viewer: Identity) -> Result<TableId, Error> {

@@ -148,8 +148,7 @@ impl Following {
         };
         let (logs, from) = (std::mem::take(&mut self.queued_changes), self.at);
         (self.at, self.queued_bytes) = (ran.at, 0);
-        self.last_changes
-            .note(&logs, &self.catalog, ran.at.position);
+        self.last_changes.note(&logs, ran.at.position);
         self.feed_audit
             .before_changes(self.watches.feeds(), &self.place.audits, now);
         let tables = self.rows.follow(&logs, || {

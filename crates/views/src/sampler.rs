@@ -20,16 +20,9 @@ use super::Place;
 use crate::limits::{SAMPLE_BYTES_PER_ROW, SAMPLE_ROUND_ROWS};
 use crate::watches::Watches;
 
-/// When each table last changed, and when each that has a rule may last have lost a row from someone's sight.
+/// When each table last changed. That is noted only once a sample has been asked for.
 #[derive(Default)]
-pub(super) struct LastChanges {
-    any: Latest,
-    losses: Latest,
-}
-
-/// A position for each table, which is noted only from when one was first asked for.
-#[derive(Default)]
-struct Latest(Option<(Position, BTreeMap<TableId, Position>)>);
+pub(super) struct LastChanges(Option<(Position, BTreeMap<TableId, Position>)>);
 
 /// What is to be done about one request.
 pub(super) enum Task {
@@ -50,48 +43,36 @@ pub(super) struct Sampler {
     pub(super) now: Moment,
 }
 
-impl Latest {
-    fn note(&mut self, tables: impl Iterator<Item = TableId>, position: Position) {
-        if let Some((_, latest)) = &mut self.0 {
-            tables.for_each(|table| _ = latest.insert(table, position));
+impl LastChanges {
+    pub(super) fn note(&mut self, logs: &[Arc<ChangeLog>], position: Position) {
+        if let Some((_, changed)) = &mut self.0 {
+            let tables = logs.iter().flat_map(|it| it.tables());
+            tables.for_each(|table| _ = changed.insert(table, position));
         }
     }
 
-    fn is_after(&mut self, table: TableId, since: Position, now: Position) -> bool {
-        let (noted_since, latest) = self.0.get_or_insert_with(|| (now, BTreeMap::new()));
-        *latest.get(&table).unwrap_or(noted_since) > since
-    }
-}
-
-impl LastChanges {
-    pub(super) fn note(&mut self, logs: &[Arc<ChangeLog>], catalog: &Catalog, position: Position) {
-        (self.any).note(logs.iter().flat_map(|it| it.tables()), position);
-        let losing = logs.iter().flat_map(|it| catalog.tables_losing_rows(it));
-        self.losses.note(losing, position);
-    }
-
-    /// It is an answer if the request could find nothing new.
+    /// It is an answer if the request could find nothing new. That asks only which tables have changed. If it asked how,
+    /// a check that gives up on visible changes would show whether a hidden row had been among them.
     pub(super) fn task(
         &mut self,
         request: &SampleRequest,
         watches: &mut Watches,
         now: Position,
     ) -> Task {
-        let query = &request.query;
-        if let Some(check) = request.check {
-            let may_have_lost = |&table: &TableId| self.losses.is_after(table, check.since, now);
-            if !query.ruled_tables().iter().any(may_have_lost) {
-                return Task::Answer(SampleOutcome::InSight(check.since));
+        let (noted_since, changed) = self.0.get_or_insert_with(|| (now, BTreeMap::new()));
+        let has_changed = |since: Position| {
+            (request.query.tables()).any(|it| *changed.get(&it).unwrap_or(noted_since) > since)
+        };
+        match (request.check, &request.last) {
+            (Some(check), _) if has_changed(check.since) => {
+                let past = watches.past_of(&request.query, check.since);
+                past.map_or(Task::Run, |it| Task::Check(check, it))
             }
-            let past = watches.past_of(query, check.since);
-            return past.map_or(Task::Run, |it| Task::Check(check, it));
-        }
-        let last = request.last.as_ref().filter(|_| !request.wants_whole);
-        let since = last.map(|it| it.0);
-        let has_changed = |table| self.any.is_after(table, since.unwrap_or_default(), now);
-        match query.tables().any(has_changed) || since.is_none() {
-            true => Task::Run,
-            false => Task::Answer(SampleOutcome::Skipped),
+            (Some(check), _) => Task::Answer(SampleOutcome::InSight(check.since)),
+            (None, Some((last, _))) if !request.wants_whole && !has_changed(*last) => {
+                Task::Answer(SampleOutcome::Skipped)
+            }
+            (None, _) => Task::Run,
         }
     }
 }

@@ -38,7 +38,7 @@ struct Entry {
 }
 
 /// Reads steps.
-pub(super) struct Steps<'a> {
+struct Steps<'a> {
     bytes: &'a [u8],
     /// There are no more than this.
     most: usize,
@@ -137,7 +137,7 @@ impl ChangeLog {
         self.len += 1;
     }
 
-    pub(super) fn read(&self, range: impl SliceIndex<[u8], Output = [u8]>) -> Steps<'_> {
+    fn read(&self, range: impl SliceIndex<[u8], Output = [u8]>) -> Steps<'_> {
         Steps {
             bytes: &self.steps[range],
             most: self.len,

@@ -6,29 +6,11 @@ use reprise_store::Tables;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{Identity, TableId};
 
-use super::{ChangeLog, LiveQuery, Past};
+use super::{LiveQuery, Past};
 use crate::limits::PLANNED_BYTES_PER_ROW_CHARGE;
 use crate::{Budget, Catalog};
 
 impl Catalog {
-    /// The tables with a rule in which these changes may have taken a row from some player.
-    pub fn tables_losing_rows(&self, log: &ChangeLog) -> impl Iterator<Item = TableId> {
-        let ids = (0..self.schema().tables.len() as u16).map(TableId);
-        ids.filter(move |&ruled| {
-            let Some(rule) = self.rule(ruled) else {
-                return false;
-            };
-            // A new row hides others only through a subquery.
-            let (names, heeds_new_rows) = (self.names_in_rule(ruled), rule.has_personal_test());
-            log.read(..).any(|step| {
-                (heeds_new_rows || step.before.is_some())
-                    && names.iter().any(|(id, columns)| {
-                        id == step.table && step.touches(self.schema().table(id), columns)
-                    })
-            })
-        })
-    }
-
     /// Whether the viewer has lost a row of a table that the query reads under a rule, or it costs too much to tell.
     pub fn has_lost_rows(
         &self,

@@ -19,35 +19,33 @@ fn game() -> Game {
     game
 }
 
-/// Whether the change may have taken a row from anyone, and whether it has from Ann.
-fn losses(change: impl FnOnce(&mut Game)) -> [bool; 2] {
+/// Whether the change has taken a row from Ann.
+fn has_lost(change: impl FnOnce(&mut Game)) -> bool {
     let (mut game, mut log) = (game(), ChangeLog::default());
     let query = game.live(ANN, "SELECT MAX(worth) FROM loot EVERY 3600 S");
     change(&mut game);
     log.push(Position(0), Position(1), &game.commit(), []);
 
-    let may = (game.catalog.tables_losing_rows(&log)).any(|it| query.ruled_tables().contains(&it));
     let read = (game.store.tables(), &Past::of_logs(&[Arc::new(log)]));
-    let has = (game.catalog).has_lost_rows(&query, ANN, read, &mut { Budget::UNLIMITED });
-    [may, has]
+    (game.catalog).has_lost_rows(&query, ANN, read, &mut { Budget::UNLIMITED })
 }
 
 #[test]
 fn a_row_that_is_hidden_counts_just_as_one_that_is_deleted_does() {
     let leave = |game: &mut Game| game.put("member", json!([ANN.to_string(), 3]));
 
-    assert_eq!(losses(leave), [true; 2]);
-    assert_eq!(losses(|it| it.put("loot", json!([1, 2, 10]))), [true; 2]);
-    assert_eq!(losses(|it| it.delete("loot", 1)), [true; 2]);
+    assert!(has_lost(leave));
+    assert!(has_lost(|it| it.put("loot", json!([1, 2, 10]))));
+    assert!(has_lost(|it| it.delete("loot", 1)));
 }
 
 #[test]
 fn no_change_to_what_others_see_or_to_an_untested_column_counts() {
     let leave = |game: &mut Game| game.put("member", json!([BOB.to_string(), 3]));
 
-    assert_eq!(losses(leave), [true, false]);
-    assert_eq!(losses(|it| it.delete("loot", 2)), [true, false]);
-    assert_eq!(losses(|it| it.put("loot", json!([1, 1, 99]))), [false; 2]);
+    assert!(!has_lost(leave));
+    assert!(!has_lost(|it| it.delete("loot", 2)));
+    assert!(!has_lost(|it| it.put("loot", json!([1, 1, 99]))));
 }
 
 #[test]
