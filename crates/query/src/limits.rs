@@ -12,8 +12,10 @@ pub(crate) const TEXT_BYTES_PER_TERM: usize = 256;
 /// ...and no numeral is longer than this. One that is not a plain integer counts as so much of a plan, for its time.
 pub(crate) const MAX_PLAYERS_NUMERAL_BYTES: usize = 48;
 pub(crate) const PLAN_BYTES_PER_DECIMAL: usize = 2 << 10;
-/// An administrator's formulas are bounded only by the sum of the squares of their lengths, as their planning is.
-pub(crate) const MAX_TERMS_SQUARED: usize = 2048 * 2048;
+/// One formula of an administrator's may have this many...
+pub(crate) const LONGEST_FORMULA_TERMS: usize = 2048;
+/// ...since the squares of their lengths may come to this, as their planning does. One before `IN` or `BETWEEN` counts twice.
+pub(crate) const MAX_TERMS_SQUARED: usize = 2 * (LONGEST_FORMULA_TERMS + 1).pow(2);
 /// A row that is sorted costs one more for each this many columns that lie before the keys which break its ties.
 pub(crate) const SORTED_COLUMNS_PER_ROW_CHARGE: usize = 128;
 /// Evaluating this many operations costs as much as reading a row.

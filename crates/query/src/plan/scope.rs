@@ -16,8 +16,8 @@ use super::{
     without_option,
 };
 use crate::limits::{
-    MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS, MAX_TERMS_SQUARED,
-    PLAN_BYTES_PER_DECIMAL, PLAN_BYTES_PER_PART, TEXT_BYTES_PER_TERM,
+    LONGEST_FORMULA_TERMS, MAX_PLAN_BYTES, MAX_PLAYERS_NUMERAL_BYTES, MAX_PLAYERS_TERMS,
+    MAX_TERMS_SQUARED, PLAN_BYTES_PER_DECIMAL, PLAN_BYTES_PER_PART, TEXT_BYTES_PER_TERM,
 };
 use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Piece, Select, SqlType};
 use crate::{Catalog, bad_query};
@@ -133,8 +133,7 @@ impl<'a> Scope<'a> {
         terms.squares += formula.len().pow(2);
         if terms.squares > MAX_TERMS_SQUARED && self.viewer.is_owner() {
             return Err(bad_query(format!(
-                "its formulas are too long; one may have {} terms, and several fewer",
-                MAX_TERMS_SQUARED.isqrt()
+                "its formulas are too long; one may have {LONGEST_FORMULA_TERMS} terms, and several fewer"
             )));
         }
         for piece in formula.iter().filter(|_| !self.viewer.is_owner()) {

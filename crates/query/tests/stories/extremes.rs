@@ -38,13 +38,15 @@ fn an_administrators_formula_may_be_long_but_not_so_long_as_to_stall_a_gateway()
         game.catalog.query(&sql, Identity::OWNER).map(drop)
     };
     let list = Vec::from_iter((0..1024).map(|it| it.to_string())).join(",");
-    assert_eq!(query(&format!("{} > 1", sum(500))), Ok(()));
+    for test in ["> 1", "IN (1, 2)", "BETWEEN 1 AND 2"] {
+        assert_eq!(query(&format!("{} {test}", sum(1023))), Ok(()));
+    }
     assert_eq!(query(&format!("x * 2 + id IN ({list})")), Ok(()));
 
     let write = format!("UPDATE unit SET x = {}", sum(8000));
     let refusals = [
         query(&format!("{} > 1", sum(8000))),
-        query(&vec![format!("{} > 1", sum(500)); 8].join(" OR ")),
+        query(&vec![format!("{} > 1", sum(500)); 9].join(" OR ")),
         game.catalog.write(&write, &[], Identity::OWNER).map(drop),
     ];
 
