@@ -28,6 +28,8 @@ The plan is made again once the worlds are fenced, and so is the check. A state 
 | Set the room aside | A new kind of row, with a lease, for a race of a few seconds |
 | **The placer, against what the nodes last said** | Chosen. Those are the figures by which a primary caps its world. The cap stays in force, and the filling waits for the old room to be freed |
 
+**Our first sum was wrong** for a node that is over its limit, which reports only that it has nothing left ([B9964](../bugs/backups/B9964-sleeper-is-replaced-without-room.md)). There the weights serve after all, as the cautious figure.
+
 A restore that deletes nothing asks only whether each world fits by itself. To add them up would refuse a whole cluster whose worlds fit only while some sleep.
 In a large fleet a node hears only from its partners, so it sends the question on to the directory's primary.
 
@@ -39,6 +41,11 @@ or loses a match's terms. Each of those decisions is made in one place too: `ter
 **A wrong guess.** We first thought that a world with no successor should refuse `--all --replace`. But to take a cluster back *is* to undo the worlds made since, so they are only named.
 
 **Built and removed.** We wrapped the planner's facts, so that a read that failed would void the plan. The same rule had meanwhile been put in the bucket, which also sees the errors that the readers swallow, so that one stays.
+
+## Random histories
+
+`restore_histories.py` now also gives wrong times, issued tokens and one missing or damaged file, and requires closed worlds to stay closed. Thirteen histories passed on debug builds of this change: seeds 91001 to 91012, and one of 40 steps with only the new traits.
+It has no full nodes, and no loss that `recover` accepts. It runs nightly and not in the gate, since a seed does not fix its timing.
 
 ## What it costs
 

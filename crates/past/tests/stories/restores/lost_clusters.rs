@@ -359,7 +359,8 @@ fn a_world_that_was_begun_afresh_is_neither_overwritten_nor_taken_for_the_lost_o
             fleet.plan(from_old(all(End))).unwrap_err(),
             Refusal::NamesTaken(vec!["east".into()])
         );
-        let plan = fleet.restore(from_old(accepting_loss(all_except(&["east"], End))));
+        let request = fleet.giving_up(from_old(all_except(&["east"], End)));
+        let plan = fleet.restore(request);
 
         assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
         fleet.assert_each_crate_is_in_one_place();

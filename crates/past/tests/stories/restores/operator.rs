@@ -250,6 +250,13 @@ impl Fleet {
         }
     }
 
+    /// The same request with the loss accepted, once it has been refused for want of that.
+    pub(super) fn giving_up(&mut self, request: Request) -> Request {
+        let refusal = self.plan(request.clone()).unwrap_err();
+        assert!(matches!(refusal, Refusal::ExceptedFailed(_)), "{refusal}");
+        accepting_loss(request)
+    }
+
     /// The one world that cannot be brought to the point, and why.
     pub(super) fn failure(&mut self, request: Request) -> (String, Failure) {
         match self.plan(request) {

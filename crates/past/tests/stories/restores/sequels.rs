@@ -351,9 +351,7 @@ fn a_pending_name_whose_source_another_cluster_has_let_expire_is_refused_with_a_
         fleet.lose();
         assert_refused(fleet, all(End));
 
-        assert_eq!(
-            names(&fleet.restore(accepting_loss(all_except(&["east"], End)))),
-            ["west"]
-        );
+        let request = fleet.giving_up(all_except(&["east"], End));
+        assert_eq!(names(&fleet.restore(request)), ["west"]);
     });
 }

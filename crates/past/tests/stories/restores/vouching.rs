@@ -95,9 +95,8 @@ fn a_world_whose_log_has_gone_is_not_said_to_have_had_no_module_nor_replaced_by_
 
         for at in [End, then] {
             assert_eq!(fleet.failure(all(at)).0, "east");
-            let plan = fleet
-                .plan(accepting_loss(all_except(&["east"], at)))
-                .unwrap();
+            let request = fleet.giving_up(all_except(&["east"], at));
+            let plan = fleet.plan(request).unwrap();
             assert_eq!(names(&plan), ["west"]);
             assert!(matches!(plan.left_out["east"], LeftOut::Failed(_)));
         }
@@ -210,7 +209,7 @@ fn a_world_that_is_far_behind_takes_no_other_back_if_it_is_excepted() {
             Err(Refusal::OthersFailed(_))
         ));
         for request in [
-            accepting_loss(all_except(&["east"], End)),
+            fleet.giving_up(all_except(&["east"], End)),
             accepting_loss(fleet.named(&["west"], End)),
         ] {
             for assumes_idle in [false, true] {
@@ -254,10 +253,8 @@ fn a_refusal_blames_the_peer_that_takes_a_world_furthest_back() {
                 .to_string()
                 .contains("without `north`")
         );
-        assert_eq!(
-            rolled_back(&fleet.restore(idle(accepting_loss(all_except(&["north"], End))))),
-            ["west"]
-        );
+        let request = fleet.giving_up(idle(all_except(&["north"], End)));
+        assert_eq!(rolled_back(&fleet.restore(request)), ["west"]);
     });
 }
 
