@@ -8,4 +8,4 @@
 
 **To try.** A query could take such a result as an infinity, while a write went on refusing it. That departs from PostgreSQL, and leaves integers and division by zero as they are. It has not been tried.
 
-**Test.** The last lines of `a_formula_of_a_nan_or_an_infinity_sorts_last_and_only_an_overflow_fails` show today's behaviour.
+**Test.** `prediction-6/b9937_overflow_ends_a_sample.mjs` in `tests/known-bugs`. The last lines of `a_formula_of_a_nan_or_an_infinity_sorts_last_and_only_an_overflow_fails` show today's behaviour.
