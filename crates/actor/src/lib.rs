@@ -93,7 +93,7 @@ pub use to_executor::{
     Admit, CatalogVersion, ExecutorEvent, Purpose, State, StateGeneration, ToExecutor,
 };
 pub use to_gateway::{
-    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, Invited, LaneRound, Switch,
+    Advance, Done, FailedTimersPage, GatewayEvent, Invitation, Invited, LaneRound, LogPage, Switch,
     ToGateway, Watching,
 };
 pub use to_replicator::{

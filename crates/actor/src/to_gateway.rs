@@ -159,14 +159,7 @@ pub enum Done {
     Spoilt(usize, Error),
     /// The number is that of the clients on all nodes.
     Inspected(Position, Hashes, QuotaUsage, usize),
-    /// The copy has run what lies after `since` and up to `position`, and can have no other lines.
-    Logs {
-        since: Position,
-        /// Up to here some of the lines that were asked for have gone.
-        dropped: Option<Position>,
-        position: Position,
-        lines: Vec<LogLine>,
-    },
+    Logs(LogPage),
     FailedTimers(Box<FailedTimersPage>),
     Outside(Position, std::sync::Arc<reprise_world::outside::Outside>),
     Surveyed(Box<crate::survey::Inventory>),
@@ -231,4 +224,14 @@ pub struct LaneRound {
     pub waiting_since: Moment,
     /// Whether there is too little time for sending, so that the lane's watchers are to get fewer updates.
     pub is_paced: bool,
+}
+
+/// Some of a module's log. The copy has run what lies after `since` and up to `position`, and can have no other lines.
+#[derive(Debug, Serialize)]
+pub struct LogPage {
+    pub since: Position,
+    /// Up to here some of the lines that were asked for have gone.
+    pub dropped: Option<Position>,
+    pub position: Position,
+    pub lines: Vec<LogLine>,
 }

@@ -185,6 +185,8 @@ pub struct Progress {
     pub spare_memory_bytes: u64,
     /// What it holds that neither its quota nor its weight counts: failed timers, and a large module with its constants.
     pub unweighed_bytes: u64,
+    /// How much of that is failed timers.
+    pub failed_timer_bytes: u64,
     /// What an upgrade holds beside that.
     pub draft_bytes: u64,
     pub is_upgrade_short_of_room: bool,

@@ -391,18 +391,7 @@ impl Api<'_> {
                 status["clients"] = pending.caller.is_owner().then_some(clients).into();
                 self.respond(pending.requester, Ok(status));
             }
-            (
-                Done::Logs {
-                    since,
-                    dropped,
-                    position,
-                    lines,
-                },
-                _,
-            ) => {
-                let logs = json!({"since": since, "dropped": dropped, "position": position, "lines": lines});
-                self.respond(pending.requester, Ok(logs));
-            }
+            (Done::Logs(page), _) => self.respond(pending.requester, Ok(json!(page))),
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }

@@ -8,9 +8,6 @@ pub(crate) const ROWS_PER_WORK_US: usize = 10;
 pub(crate) const LEAST_LOG_BYTES: usize = 128 << 10;
 /// So is this much of a module and its constants.
 pub(crate) const USUAL_MODULE_BYTES: u64 = 1 << 20;
-/// Failed timers are in a snapshot's header, which is encoded and read back whole. So they take this many times their
-/// weight whenever their world is saved or loaded, which all of a node's worlds may be at once.
-pub(crate) const FAILED_TIMER_COPIES: u64 = 4;
 /// The changes and notices that an executor gathers before it hands them over, after a rest...
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and once it has been behind for a while.

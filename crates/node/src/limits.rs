@@ -259,6 +259,8 @@ pub(crate) const ARCHIVED_SHARDS_PER_JOB: usize = 8;
 pub(crate) const COPIES_MEASURED_PER_RETRY: usize = 256;
 /// What a copy takes, however empty and idle its world.
 pub(crate) const COPY_BYTES: u64 = 2 << 20;
+/// Failed timers are in a snapshot's header, which is encoded and read back whole. That takes this many more copies.
+pub(crate) const FAILED_TIMER_COPIES: u64 = 3;
 /// So much of what its copies take beside their rows is in what is allowed for the node itself.
 pub(crate) const FREE_OVERHEAD_BYTES: u64 = 128 << 20;
 /// A world may grow until it is this many times as large as what is left of that.

@@ -172,17 +172,19 @@ impl Group {
         others.map(|it| host.lag(it)).min().unwrap_or_default()
     }
 
-    /// How much longer than usual a wait for the other voters should be, because the best of their disks is slow.
-    /// A disk that has been idle shows that only as it goes, so this is to be asked when the usual wait is over.
+    /// How much longer than usual a wait for the voters should be, because their disks are slow. A disk shows that
+    /// only while it works, and they flush in turn. So the slowest counts, unless it is so far behind as to have stalled.
     fn flush_allowance(&self, host: &impl Host) -> Duration {
-        let voters = self.configuration.nodes();
-        let others = voters.filter(|&it| it != self.life.node && host.is_up(it));
-        let best = others
-            .map(|it| host.flush_time(it))
-            .min()
-            .unwrap_or_default();
-        best.saturating_mul(FLUSHES_PER_CHANGE)
-            .min(MAX_FLUSH_ALLOWANCE)
+        let can_vote = |&node: &NodeId| match node == self.life.node {
+            true => !host.is_disk_stalled(),
+            false => host.can_vote(node),
+        };
+        let voters = self.configuration.nodes().filter(can_vote);
+        let slowest = voters.map(|it| host.flush_time(it)).max();
+        let allowance = slowest
+            .unwrap_or_default()
+            .saturating_mul(FLUSHES_PER_CHANGE);
+        allowance.min(MAX_FLUSH_ALLOWANCE)
     }
 
     /// Whether a wait for the other voters that would usually end at `end` is over. If not, the copy is woken.

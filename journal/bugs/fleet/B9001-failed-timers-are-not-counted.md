@@ -8,7 +8,8 @@
 
 **Fix.** They are part of a copy's [`unweighed_bytes`](B9003-constants-are-not-counted.md), and of the size by which the largest worlds are capped first. A cap then shrinks their room, by the rule that was there already.
 
-**A first try** counted them once. The node then stopped at 1,506 MiB, and still took 3,708 for two snapshots, since a snapshot's header is encoded and read back whole. So they count four times.
+**A first try** counted them once. The node then stopped at 1,506 MiB, and still took 3,708 for two snapshots, since a snapshot's header is encoded and read back whole. So a node sets three more copies aside when it works out its caps.
+The second try counted those copies everywhere, which caused [B9951](B9951-failed-timers-keep-worlds-asleep.md).
 Writing them in blocks would let that go back to once, but changes the format of snapshots.
 
 **Test.** `uncounted::failed_timers_count_towards_a_nodes_memory`.

@@ -7,7 +7,7 @@
 **Cause.** Receipts age by samples that each copy takes while its world serves. That was judged by a list of its own: a majority in reach, no dispute, and no entry stuck in the log.
 Gateways refuse calls for other reasons too, and then nothing is logged, so nothing is stuck. And a replica took samples while its primary was logging nothing.
 
-**Fix.** A sample now needs the status by which this copy's own gateways pass a call on, `Service::takes_calls`. So every refusal stops the count, including those for a fence and for a lost second voter, which had the same fault.
+**Fix.** A sample now needs the status by which this copy's own gateways pass a call on, `Service::takes_calls`. So every refusal by a copy stops the count, including those for a fence and for a lost second voter, which had the same fault.
 A primary takes its sample at the place where it would log the call. A replica cannot know that its primary would, so it needs proof: the world has run an input since its last sample.
 
 **Another way.** Only primaries could take samples, and a new one rely on the marks in the log. But a primary logs no marks once it has a lifetime of samples. After each failover a busy world would keep twice as many receipts, and might refuse callers for room.

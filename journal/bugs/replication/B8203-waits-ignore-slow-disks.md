@@ -6,10 +6,11 @@
 
 **Cause.** An election's time-out allowed for the link's lag, but not for the voter's flush. A candidate whose time was up began again, and so ignored the vote that was on its way.
 
-**Fix.** Every wait for other voters ends through one function, `Group::has_waited`. It adds four times the best of their flush times, up to three seconds. That covers an election's retries, a handover, the wait before a copy without a primary refuses requests, and the wait before a dispute stops a world.
+**Fix.** Every wait for other voters ends through one function, `Group::has_waited`. It adds four times the longest flush among the voters that have not stalled, up to three seconds. That covers an election's retries, a handover, the wait before a copy without a primary refuses requests, and the wait before a dispute stops a world.
 
 - The allowance is worked out when the usual wait ends, and not when it begins. An idle disk's pings say nothing of how slow it is until its next flush is under way.
-- The copy's own disk does not count. A primary whose disk has stalled must give up a handover quickly, so that it can resign.
+- The first version took the best of the other voters' times, and all three scripts passed. A scenario then failed in 10 of 12 seeds: voters flush in turn, so the best was that of one which was idle.
+- A stalled disk does not count. Its primary must give up a handover quickly, so that it can resign, and the others must not wait for it.
 - The first campaign waits no longer, so a failover on quick disks is as it was.
 
 The same failover now takes one epoch, and 10 s to the first call. Each of its flushes still waits behind another world's.

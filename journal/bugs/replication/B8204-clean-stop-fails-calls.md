@@ -8,6 +8,6 @@
 
 **Fix.** That wait allows for the voters' flushes, as [B8203](B8203-waits-ignore-slow-disks.md) describes.
 
-**Test.** The tests of B8203 and B9204 cover the shared function. This use of it was checked only by the finder's script, on real nodes.
+**Test.** The scenario `handover_on_slow_disks`.
 
 **Cost.** On slow disks, a request waits up to three seconds longer before it is told that there is no primary.

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::survey::Survey;
-use reprise_types::NodeId;
 use reprise_types::membership::EntryId;
+use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use super::account::Backups;
@@ -85,7 +85,7 @@ impl Lost {
              bring back a newer disk of any voter, or add --accept-loss to go on without those writes"
         );
 
-        stale.iter().try_for_each(|it| self.stop(it, &urls))?;
+        self.stop(&stale, &urls)?;
 
         urls.retain(|node, _| !lost.contains_key(node));
         let others = survey.nodes().iter().map(|it| it.id);
@@ -119,7 +119,7 @@ impl Lost {
         };
         output.show(
             &json!({"lost": lost, "worlds": worlds, "not_told": silent, "losses": losses, "not_compared": not_compared,
-                "stopped": revival.stopped}),
+                "stopped": revival.stopped, "directory": revival.directory.0}),
             || {
                 let mut text = format!(
                     "{subject} is lost; it had a seat in {} worlds",
@@ -140,18 +140,28 @@ impl Lost {
         )
     }
 
-    /// Keeps a world from going on by an ordinary election. It would then use the positions, and the numbers of the
-    /// messages and HTTP calls, of the writes that it has lost.
-    fn stop(&self, stale: &Stale, urls: &BTreeMap<NodeId, String>) -> Result<()> {
-        let (world, EntryId { epoch, index }) = (stale.world, stale.archived);
-        let path = format!("archived?world={world}&epoch={epoch}&index={index}");
-        for url in stale.voters.iter().filter_map(|it| urls.get(it)) {
-            let answer = self.cluster.send_to(url, &Request::post(path.clone(), ""));
-            answer.with_context(|| {
+    /// Keeps worlds from going on by an ordinary election. They would then use the positions, and the numbers of the
+    /// messages and HTTP calls, of the writes that they have lost.
+    fn stop(&self, stale: &[Stale], urls: &BTreeMap<NodeId, String>) -> Result<()> {
+        let tell = |node: &NodeId, world, EntryId { epoch, index }| {
+            let path = format!("archived?world={world}&epoch={epoch}&index={index}");
+            let url = urls
+                .get(node)
+                .context("a voter has stopped answering; run this again")?;
+            let answer = self.cluster.send_to(url, &Request::post(path, ""));
+            answer.map(drop).with_context(|| {
                 format!(
-                    "no node was declared lost, since {url} could not be told what the archive has"
+                    "no node was declared lost, since {url} could not be told what the archive has; upgrade \
+                     that node if it runs an earlier release, and run this again"
                 )
-            })?;
+            })
+        };
+        // Every log has this entry, so it only shows that no world will be left with one voter told.
+        for node in BTreeSet::from_iter(stale.iter().flat_map(|it| &it.voters)) {
+            tell(node, WorldId::DIRECTORY, EntryId::default())?;
+        }
+        for it in stale {
+            (it.voters.iter()).try_for_each(|node| tell(node, it.world, it.archived))?;
         }
         Ok(())
     }
@@ -271,7 +281,6 @@ fn names(answer: &Value) -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     use reprise_node::survey::Inventory;
-    use reprise_types::WorldId;
 
     use super::*;
 

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use reprise_node::survey::DIRECTORY_NAME;
+use serde_json::Value;
 
+use super::directory::DirectoryLoss;
 use super::{Recover, TIMEOUT};
 use crate::api::Cluster;
 
@@ -13,6 +15,8 @@ pub(super) struct Revival {
     /// What each world that does not serve yet lacks.
     pub(super) stopped: BTreeMap<String, String>,
     has_revived_directory: bool,
+    /// What has gone with the directory, for a program and for a person.
+    pub(super) directory: (Value, String),
 }
 
 impl Recover {
@@ -45,11 +49,17 @@ impl Recover {
         let mut revival = Revival {
             stopped: all(String::new()),
             has_revived_directory: false,
+            directory: Default::default(),
         };
         while !revival.stopped.is_empty() && began.elapsed() < TIMEOUT {
             match self.attempt() {
                 Ok(progress) => {
-                    revival.has_revived_directory |= progress.revived.contains(DIRECTORY_NAME);
+                    let has_revived = progress.revived.contains(DIRECTORY_NAME);
+                    revival.has_revived_directory |= has_revived;
+                    if let Some(loss) = progress.directory.filter(|_| has_revived) {
+                        let loss = loss.and_then(DirectoryLoss::find_unlisted);
+                        revival.directory = DirectoryLoss::describe(&loss);
+                    }
                     revival.stopped = progress.stopped;
                     revival.stopped.retain(|name, _| self.concerns(name));
                 }
@@ -73,6 +83,6 @@ impl Revival {
         if self.has_revived_directory {
             text += "\nevery issued token has been revoked, since the directory may have forgotten a revocation";
         }
-        text
+        text + &self.directory.1
     }
 }

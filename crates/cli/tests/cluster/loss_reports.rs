@@ -114,6 +114,10 @@ fn a_world_of_which_nothing_is_left_goes_on_only_if_that_is_allowed() {
 
 /// Archives a write that only a and b have. Then a is gone, and the world waits for it, since the others have rebooted.
 fn lose_a_after_a_write(stage: &mut Stage, is_b_put_back: bool) {
+    lose_a_after(stage, is_b_put_back, |_| {});
+}
+
+fn lose_a_after(stage: &mut Stage, is_b_put_back: bool, more: impl FnOnce(&Stage)) {
     open_account(stage, 1);
     stage.settle();
     stage.terminate(B).unwrap();
@@ -121,6 +125,7 @@ fn lose_a_after_a_write(stage: &mut Stage, is_b_put_back: bool) {
     stage.restart(B).unwrap();
     stage.settle();
     stage.terminate(C).unwrap();
+    more(stage);
     open_account(stage, 2);
     stage.wait_for_archive();
     stage.kill_together(&[A, B]);
@@ -267,4 +272,22 @@ fn after_the_directorys_loss_a_replaced_world_still_marks_its_end_in_the_archive
     });
 
     wait_until("the mark", || life.join("access/deleted").exists());
+}
+
+#[test]
+fn node_lost_names_a_world_that_goes_with_the_directory() {
+    let (_archive, operator, mut stage) = archived_bank();
+    lose_a_after(&mut stage, true, |stage| {
+        stage
+            .publish("late", &bundled_module("bank").unwrap())
+            .unwrap();
+        wait_until("the archived directory to have it", || {
+            let drill = operator.reads(&["restore", "--all", "--dry-run"]);
+            drill.is_ok_and(|it| it.contains("late"))
+        });
+    });
+
+    let said = stage.order("node lost a --accept-loss");
+
+    assert_says(&said["directory"], "late");
 }

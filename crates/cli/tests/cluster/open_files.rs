@@ -49,8 +49,8 @@ fn behind_a_proxy(files: usize) -> Stage {
 }
 
 /// Sends a request on a new connection, and returns that with the start of the answer.
-fn ask_and_keep(stage: &Stage, request: &str) -> (TcpStream, String) {
-    let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();
+fn ask_and_keep(url: &str, request: &str) -> (TcpStream, String) {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
     let mut answer = [0; 512];
     let sent = stream.write_all(request.as_bytes());
     let length = sent.and_then(|()| stream.read(&mut answer)).unwrap_or(0);
@@ -62,17 +62,45 @@ const ASK_FOR_A_TOKEN: &str = "POST /v1/guest HTTP/1.1\r\nHost: a\r\nContent-Len
 #[test]
 fn idle_connections_give_their_files_to_newcomers() {
     let stage = behind_a_proxy(FILES);
-    let mut kept = Vec::new();
+    assert_eq!(take_every_file(&stage.urls[0]).len(), FILES);
+}
 
+#[test]
+fn and_to_requests_that_are_passed_on() {
+    let flags = ["--", "--trusted-proxies=127.0.0.0/8"];
+    let mut stage = Stage::of_size(4, "mischief", &["mischief"], &flags);
+    let voters = stage.voters("mischief");
+    let stranger = (0..4).find(|it| !voters.contains(it)).unwrap();
+    stage.restart_by_shell(stranger, &format!("ulimit -n {FILES}"));
+    stage.wait_until_ready(stranger);
+    let call = format!(
+        "POST /v1/worlds/mischief/call/context HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: 2\r\n\r\n{{}}",
+        stage.token
+    );
+
+    let mut kept = take_every_file(&stage.urls[stranger]);
+
+    wait_until("a call to be passed on", || {
+        let (stream, answer) = ask_and_keep(&stage.urls[stranger], &call);
+        kept.push(stream);
+        answer.contains(" 200 ")
+    });
+}
+
+/// Opens more connections than a node has files, and returns once each has been answered.
+fn take_every_file(url: &str) -> Vec<TcpStream> {
+    let mut kept = Vec::new();
     while kept.len() < FILES {
         wait_until("a newcomer to be answered", || {
-            let (stream, answer) = ask_and_keep(&stage, ASK_FOR_A_TOKEN);
+            let (stream, answer) = ask_and_keep(url, ASK_FOR_A_TOKEN);
             answer
                 .contains(" 200 ")
                 .then(|| kept.push(stream))
                 .is_some()
         });
     }
+    kept
 }
 
 #[test]
@@ -86,7 +114,7 @@ fn a_node_whose_files_are_all_in_use_still_answers_its_probes() {
     let mut busy = Vec::new();
 
     let refusal = loop {
-        match ask_and_keep(&stage, &upload) {
+        match ask_and_keep(&stage.urls[0], &upload) {
             (stream, answer) if answer.contains(" 100 ") => busy.push(stream),
             (_, answer) => break answer,
         }
@@ -94,5 +122,5 @@ fn a_node_whose_files_are_all_in_use_still_answers_its_probes() {
 
     assert_says(refusal, " 503 ");
     let probe = "GET /v1/alive HTTP/1.1\r\nHost: a\r\n\r\n";
-    assert_says(ask_and_keep(&stage, probe).1, " 200 ");
+    assert_says(ask_and_keep(&stage.urls[0], probe).1, " 200 ");
 }

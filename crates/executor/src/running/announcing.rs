@@ -10,7 +10,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Features, Guarded, Moment, WorldId};
 
 use super::Running;
-use crate::limits::{FAILED_TIMER_COPIES, USUAL_MODULE_BYTES};
+use crate::limits::USUAL_MODULE_BYTES;
 use crate::offenders;
 
 impl Running {
@@ -95,7 +95,8 @@ impl Running {
             bytes: self.world.room().used_bytes,
             declared_memory_bytes: self.world.declared_memory_bytes(),
             spare_memory_bytes: self.world.touched_memory_bytes() + self.logs.spare_bytes(),
-            unweighed_bytes: self.world.failed_timers().bytes() * FAILED_TIMER_COPIES
+            failed_timer_bytes: self.world.failed_timers().bytes(),
+            unweighed_bytes: self.world.failed_timers().bytes()
                 + self.world.module_bytes().saturating_sub(USUAL_MODULE_BYTES),
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),

@@ -2,8 +2,8 @@
 
 use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
 use reprise_actor::{
-    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ToGateway,
-    ViewEvent, is_too_costly,
+    Admit, Done, Effect, FromExecutor, LogPage, Permit, Purpose, Reader, Ticket, ToExecutor,
+    ToGateway, ViewEvent, is_too_costly,
 };
 use reprise_limits::Principal;
 use reprise_query::{Budget, Query};
@@ -35,15 +35,13 @@ impl Running {
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {
                 let (since, (lines, dropped)) = (self.logs_since, self.logs.after(after));
-                Some(self.answer(
-                    ticket,
-                    Done::Logs {
-                        since,
-                        dropped,
-                        position,
-                        lines,
-                    },
-                ))
+                let page = LogPage {
+                    since,
+                    dropped,
+                    position,
+                    lines,
+                };
+                Some(self.answer(ticket, Done::Logs(page)))
             }
             ToExecutor::FailedTimers(ticket, table, after) => {
                 Some(self.answer(ticket, self.list_failed_timers(table.as_deref(), after)))

@@ -81,6 +81,10 @@ impl WorldCopy {
         self.delivery.progress().unweighed_bytes
     }
 
+    pub(crate) fn failed_timer_bytes(&self) -> u64 {
+        self.delivery.progress().failed_timer_bytes
+    }
+
     /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
     fn row_bytes(&self) -> u64 {
         let progress = self.delivery.progress();

@@ -452,6 +452,9 @@ impl reprise_replication::Host for Context<'_> {
     }
 
     fn flush_time(&self, node: NodeId) -> Duration {
+        if node == self.config().node {
+            return self.shard.writes.flush_time(self.now());
+        }
         let time = self.host.peers.best_flush_time([node].into_iter());
         time.unwrap_or_default()
     }

@@ -11,8 +11,8 @@ use crate::copy::WorldCopy;
 use crate::host::DiskNeed;
 use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
-    COPIES_MEASURED_PER_RETRY, FREE_BYTES_PER_RECEIPT_BYTE, FREE_OVERHEAD_BYTES,
-    MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
+    COPIES_MEASURED_PER_RETRY, FAILED_TIMER_COPIES, FREE_BYTES_PER_RECEIPT_BYTE,
+    FREE_OVERHEAD_BYTES, MAX_CROWDING_CALLERS, MEMORY_PER_WAITING_IMPORT_BYTE, SLEEPING_COPY_BYTES,
     WORLD_BYTES_PER_FREE_BYTE,
 };
 use crate::peers::reports::Memory;
@@ -109,6 +109,12 @@ impl Replicator {
         in_use + unused.max(largest_sleeper)
     }
 
+    /// What snapshots of all its worlds at once would take beside their rows. It only stops growth, and keeps no world asleep.
+    fn bytes_for_saving(&self) -> u64 {
+        let failed = self.active_copies().map(WorldCopy::failed_timer_bytes);
+        failed.sum::<u64>() * FAILED_TIMER_COPIES
+    }
+
     /// An executor frees what it can at the end of a turn, which an idle one must be given.
     fn set_short_of_memory(&self, is_short: bool, effects: &mut Vec<Effect>) {
         self.host.process.set_short_of_memory(is_short);
@@ -126,7 +132,7 @@ impl Replicator {
     pub(crate) fn measure_fullness(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if now >= self.host.fullness.measure_at {
             let largest_sleeper = self.largest_sleeper_bytes();
-            let rows = self.review_loads(largest_sleeper, now);
+            let rows = self.review_loads(largest_sleeper, now) + self.bytes_for_saving();
             let config = &self.host.process.config;
             let spare: u64 = self
                 .active_copies()

@@ -16,7 +16,7 @@ use reprise_types::{Error, ErrorCode, Moment};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::front::http::Unread;
+use crate::front::http::{Places, Unread};
 use crate::limits;
 use crate::runtime::clock;
 
@@ -86,21 +86,17 @@ impl AddressLimiter {
         }
     }
 
-    /// The next connection that is within the limits. Others are closed at once, unread. `make_room` ends an idle
-    /// connection, and says whether there was one.
+    /// The next connection that is within the limits. Others are closed at once, unread.
     pub(crate) async fn accept(
         &self,
         listener: &TcpListener,
-        make_room: impl Fn() -> bool,
+        places: &Places,
     ) -> (TcpStream, Visit) {
         let mut is_failing = false;
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    while self.sockets.available_permits() == 0 && make_room() {
-                        _ = tokio::time::timeout(limits::EVICTION_WAIT, self.sockets.acquire())
-                            .await;
-                    }
+                    drop(self.free_a_socket(places).await);
                     if let Some(visit) = self.admit(from.ip(), clock::steady()) {
                         return (stream, visit);
                     }
@@ -126,7 +122,23 @@ impl AddressLimiter {
     }
 
     /// Counts a connection that this node opens for a client.
-    pub(crate) fn take_socket(&self) -> Result<OwnedSemaphorePermit, Error> {
+    pub(crate) async fn open_socket(&self, places: &Places) -> Result<OwnedSemaphorePermit, Error> {
+        let freed = self.free_a_socket(places).await;
+        freed.map_or_else(|| self.take_socket(), Ok)
+    }
+
+    /// If there is no socket left, ends idle connections until it has one, or there are none.
+    async fn free_a_socket(&self, places: &Places) -> Option<OwnedSemaphorePermit> {
+        while self.sockets.available_permits() == 0 && places.close_idlest() {
+            let freed = self.sockets.clone().acquire_owned();
+            if let Ok(socket) = tokio::time::timeout(limits::EVICTION_WAIT, freed).await {
+                return socket.ok();
+            }
+        }
+        None
+    }
+
+    fn take_socket(&self) -> Result<OwnedSemaphorePermit, Error> {
         let socket = self.sockets.clone().try_acquire_owned();
         socket.map_err(|_| too_many_connections())
     }

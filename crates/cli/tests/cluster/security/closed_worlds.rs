@@ -89,6 +89,39 @@ fn a_fork_lets_in_no_player_of_the_live_world_until_it_is_told_which() {
 }
 
 #[test]
+fn a_players_retry_is_answered_from_its_receipt_however_long_an_idle_world_was_closed() {
+    let stage = Stage::start_alone(
+        "mischief",
+        &["mischief", "open"],
+        &["--receipt-lifetime-ms=8000"],
+    );
+    let guest = ask(&stage, 0, "", "POST guest", "").body["token"].take();
+    let call = |world: &str| {
+        let (path, token) = (
+            format!("worlds/{world}/call/context"),
+            guest.as_str().unwrap(),
+        );
+        let answer = stage.insist([0], |node| stage.call_as(node, &path, token, "once"));
+        answer.success().unwrap()
+    };
+    let first = call("mischief");
+    ask(&stage, 0, &stage.token, "PUT worlds/mischief/closed", "")
+        .success()
+        .unwrap();
+
+    // The other world shows when a receipt that had aged would have gone.
+    let later = call("open");
+    wait_until("a later receipt to go", || call("open") != later);
+    let last = call("open");
+    wait_until("the next to go", || call("open") != last);
+    ask(&stage, 0, &stage.token, "DELETE worlds/mischief/closed", "")
+        .success()
+        .unwrap();
+
+    assert_eq!(call("mischief"), first);
+}
+
+#[test]
 fn a_restore_is_open_unless_it_is_of_a_closed_world_and_a_name_is_not_left_closed() {
     let (_folder, operator, stage) = start();
     let guest = Player::starting_at(&stage, 0).token;

@@ -87,6 +87,9 @@ fn failed_timers_count_towards_a_nodes_memory() {
 
     wait_until("them to be counted", || {
         let rows = stage.copy(0, "mischief")["used_bytes"].as_u64().unwrap();
-        (counted().saturating_sub(before.max(rows))) > 2000 * 100
+        counted() > before.max(rows) + 2000 * 100
     });
+    // This is what decides whether sleepers have room to wake, so it must leave out a snapshot's copies.
+    let each = (counted() - before) / 2000;
+    assert!(each < 400, "a failed timer counts for {each} bytes");
 }

@@ -9,6 +9,7 @@ mod receipts;
 use std::time::Duration;
 
 use reprise_actor::{Progress, Report};
+use reprise_directory as directory;
 use reprise_replication::Group;
 use reprise_types::input::{Batch, Input};
 use reprise_types::probe::{planted, reached};
@@ -62,8 +63,11 @@ impl Ticker {
             return;
         }
         let may_serve = takes_calls && context.reaches_majority() && !progress.checks.is_disputed;
+        let is_closed =
+            directory::testers(context.host.directory.tables(), context.world).is_some();
         let standing = match group.is_primary() {
             _ if !may_serve => Standing::Refusing,
+            _ if is_closed => Standing::Closed,
             true => Standing::Primary(group.last_index()),
             false => Standing::Replica,
         };

@@ -7,6 +7,7 @@
 //! a step of the clock adds at most one sample, however long it is.
 //!
 //! Only a primary knows that it would log a call. A replica needs proof, which is that the world has run an input.
+//! A closed world refuses its players, so its time counts only while someone uses it.
 //!
 //! Samples are kept in memory. A process that has just started has none, and might never live to have
 //! enough. So until it has, a primary logs a mark after every few, and the world adds those up.
@@ -25,6 +26,8 @@ const SAMPLES_PER_LIFETIME: u32 = 120;
 #[derive(Clone, Copy)]
 pub(super) enum Standing {
     Refusing,
+    /// It would take only an administrator's or a tester's.
+    Closed,
     /// It would forward the call, to a primary that may be logging none.
     Replica,
     /// It would log the call after this entry.
@@ -39,7 +42,7 @@ pub(super) struct ReceiptAges {
     aged: Option<Timestamp>,
     next_sample_at: Moment,
     /// How far the executor had come at the last attempt.
-    executed: (LogIndex, Position),
+    executed: (LogIndex, Position, Position),
     /// The world's marks at the last sample, and the samples since it came to have that many.
     marks: u64,
     samples_since_mark: u32,
@@ -58,10 +61,11 @@ impl ReceiptAges {
         now: Moment,
     ) {
         self.next_sample_at = now + lifetime / SAMPLES_PER_LIFETIME;
-        let executed = (progress.index, progress.position);
-        let (index, position) = std::mem::replace(&mut self.executed, executed);
+        let executed = (progress.index, progress.position, progress.last_use);
+        let (index, position, last_use) = std::mem::replace(&mut self.executed, executed);
         let is_serving = match standing {
             Standing::Refusing => false,
+            Standing::Closed => progress.last_use > last_use,
             Standing::Replica => progress.position > position,
             // A world whose disks or executor have stalled has a primary, and answers no one.
             Standing::Primary(last) => progress.index >= last || progress.index != index,
@@ -181,6 +185,21 @@ mod tests {
             assert!(!copy.is_expired());
             copy.progress.position = Position(inputs);
             copy.sample(100, Standing::Replica);
+        }
+        assert!(copy.is_expired());
+    }
+
+    #[test]
+    fn a_closed_world_counts_only_the_time_in_which_it_is_used() {
+        let mut copy = Copy::new();
+        copy.progress.time = Guarded::new(START + INTERVAL);
+        for uses in 1..=121 {
+            assert!(!copy.is_expired());
+            copy.progress.last_use = Position(uses);
+            for _ in 0..10 {
+                copy.progress.position.0 += 1;
+                copy.sample(1, Standing::Closed);
+            }
         }
         assert!(copy.is_expired());
     }

@@ -348,7 +348,7 @@ impl Front {
             }
             self.node_links.forget(url);
         }
-        let socket = self.address_limiter.take_socket()?;
+        let socket = self.address_limiter.open_socket(&self.places).await?;
         let Some(mut new) = self.node_links.open(address, socket).await else {
             return Ok(None);
         };
@@ -357,7 +357,10 @@ impl Front {
             Checked::Unheard => None,
             Checked::Spent => {
                 self.node_links
-                    .open(address, self.address_limiter.take_socket()?)
+                    .open(
+                        address,
+                        self.address_limiter.open_socket(&self.places).await?,
+                    )
                     .await
             }
         })

@@ -55,7 +55,8 @@ pub use self::archive_end::ArchiveEnd;
 use self::bodies::{Bodies, Body};
 pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::console::{Historian, HistoryRequest};
-use self::places::{Place, Places};
+use self::places::Place;
+pub(crate) use self::places::Places;
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
@@ -97,6 +98,7 @@ pub(crate) struct Front {
     config: Config,
     tls: Option<Arc<ServerConfig>>,
     address_limiter: AddressLimiter,
+    places: Arc<Places>,
     metrics_tokens: crate::MetricsTokens,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
@@ -134,6 +136,7 @@ impl Front {
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
             address_limiter: AddressLimiter::new(settings.defences.addresses.clone(), sockets),
+            places: Places::new(limits::MAX_HTTP_CONNECTIONS),
             metrics_tokens: settings.defences.metrics_tokens.clone(),
             door: Arc::default(),
             closing: CancellationToken::new(),
@@ -147,12 +150,10 @@ impl Front {
     }
 
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let places = Places::new(limits::MAX_HTTP_CONNECTIONS);
         loop {
             let arrival = async {
-                let make_room = || places.close_idlest();
-                let accepted = self.address_limiter.accept(&listener, make_room).await;
-                (places.take().await, accepted)
+                let accepted = self.address_limiter.accept(&listener, &self.places).await;
+                (self.places.take().await, accepted)
             };
             // Those who have connected already are owed an answer, and closing the port would reset them.
             let (place, (stream, visit)) = tokio::select! {

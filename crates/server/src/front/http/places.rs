@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::limits::{EVICTION_WAIT, LEAST_IDLE_TIME};
 
-pub(super) struct Places {
+pub(crate) struct Places {
     free: Arc<Semaphore>,
     /// What ends each idle connection, by when it became idle and by its number.
     idle: Mutex<BTreeMap<(Instant, u64), CancellationToken>>,
@@ -64,7 +64,7 @@ impl Places {
 
     /// Ends the connection that has been idle longest, and says whether there was one. One that has only just
     /// been used is spared, since its next request may be on the way.
-    pub(super) fn close_idlest(&self) -> bool {
+    pub(crate) fn close_idlest(&self) -> bool {
         let mut idle = self.idle.lock();
         let idlest = idle.first_entry();
         let idlest = idlest.filter(|it| it.key().0.elapsed() >= LEAST_IDLE_TIME);

@@ -28,6 +28,39 @@ impl Simulation {
         self.finish()
     }
 
+    /// Every flush takes longer than a copy usually waits for a primary. A handover must still cost no one a refusal.
+    pub(super) fn handover_on_slow_disks(&mut self) -> Checked {
+        let (world, [primary, a, b]) = self.play_with_one_primary()?;
+        let usual = std::mem::replace(&mut self.settings.sync, ms(200));
+        self.run_for(ms(5000))?;
+        let both_serve = |it: &Self| {
+            let mut machines = [a, b]
+                .into_iter()
+                .map(|node| &it.machines[node.0 as usize - 1]);
+            machines.all(|it| it.serving.contains(&world))
+        };
+        self.until("calm", both_serve)?;
+
+        let primary = self.checker.ledger.primary(world).unwrap_or(primary);
+        let name = self.checker.history(world)?.name.clone();
+        self.ask_as_operator(primary, RequestKind::Failover, name);
+        self.until("another primary", |it| {
+            !both_serve(it)
+                || it
+                    .checker
+                    .ledger
+                    .primary(world)
+                    .is_some_and(|it| it != primary)
+        })?;
+        require!(
+            Promise::Progress,
+            both_serve(self),
+            "world {world} has refused clients during a handover"
+        );
+        self.settings.sync = usual;
+        self.finish()
+    }
+
     /// The primary hands over to a voter that the third cannot hear. That one must not go on believing in
     /// the old primary, and so leave its players with views that stand still.
     pub(super) fn voter_cannot_hear_the_heir(&mut self) -> Checked {
