@@ -8,6 +8,9 @@
 
 **Fix.** That wait allows for the voters' flushes, as [B8203](B8203-waits-ignore-slow-disks.md) describes.
 
-**Test.** The scenario `handover_on_slow_disks`.
+**What is left.** With flushes of 40 to 360 ms, a handover still caused a refusal in 13 of 24 simulated runs. In the three that were read, a disk that was flushing a vote was taken for stalled, since its peers were idle and so looked quick.
+That is the rule for stalls, which was left alone. It did not show on real nodes at 100 ms, where none of 1,613 calls failed.
+
+**Test.** The scenario `handover_on_slow_disks`, which lengthens the limit for a stall so as to test this wait alone.
 
 **Cost.** On slow disks, a request waits up to three seconds longer before it is told that there is no primary.

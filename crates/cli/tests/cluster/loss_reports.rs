@@ -279,15 +279,16 @@ fn node_lost_names_a_world_that_goes_with_the_directory() {
     let (_archive, operator, mut stage) = archived_bank();
     lose_a_after(&mut stage, true, |stage| {
         stage
-            .publish("late", &bundled_module("bank").unwrap())
+            .publish("harbour", &bundled_module("bank").unwrap())
             .unwrap();
         wait_until("the archived directory to have it", || {
-            let drill = operator.reads(&["restore", "--all", "--dry-run"]);
-            drill.is_ok_and(|it| it.contains("late"))
+            let mut drill = operator.command(&["restore", "--all", "--dry-run"]);
+            let drill = drill.env_remove("REPRISE_WORLD").env_remove("REPRISE_URL");
+            output(drill).is_ok_and(|it| it.contains("harbour"))
         });
     });
 
     let said = stage.order("node lost a --accept-loss");
 
-    assert_says(&said["directory"], "late");
+    assert_says(&said["directory"], "harbour");
 }

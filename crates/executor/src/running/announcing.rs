@@ -67,6 +67,11 @@ impl Running {
         }
 
         self.announced = Some(index);
+        self.report_progress(effects);
+    }
+
+    fn report_progress(&mut self, effects: &mut Vec<Effect>) {
+        let Label { world, index, .. } = self.applied;
         let progress = ToReplicator::Executed(Box::new(Progress {
             generation: self.generation(),
             index,

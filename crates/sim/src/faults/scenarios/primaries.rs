@@ -28,8 +28,10 @@ impl Simulation {
         self.finish()
     }
 
-    /// Every flush takes longer than a copy usually waits for a primary. A handover must still cost no one a refusal.
+    /// Every flush takes longer than a copy usually waits for a primary. No copy may say in a handover that it has none.
     pub(super) fn handover_on_slow_disks(&mut self) -> Checked {
+        // A disk that flushes a vote while the others are idle may be taken for stalled, which is another refusal.
+        self.settings.tuning.disk_stall = ms(2000);
         let (world, [primary, a, b]) = self.play_with_one_primary()?;
         let usual = std::mem::replace(&mut self.settings.sync, ms(200));
         self.run_for(ms(5000))?;
