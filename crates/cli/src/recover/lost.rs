@@ -20,6 +20,8 @@ use crate::output::{Output, list};
 /// How long a node has to answer for itself, and its peers have to notice that it has just gone.
 const FADING_TIME: Duration = Duration::from_secs(1);
 
+type ByNode = BTreeMap<NodeId, String>;
+
 #[derive(clap::Args)]
 pub(crate) struct Lost {
     #[arg(value_parser = path_step, required_unless_present = "zone")]
@@ -58,23 +60,7 @@ impl Readmit {
 impl Lost {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let name = self.name.clone().unwrap_or_default();
-        let give_up_at = Instant::now() + FADING_TIME;
-        let (survey, mut urls, lost) = loop {
-            let is_last = Instant::now() >= give_up_at;
-            let (survey, urls) = survey(&self.cluster, &name)?;
-            let lost = match &self.zone {
-                Some(zone) => nodes_of_zone(&survey, zone)?,
-                None => BTreeMap::from([(node_named(&survey, &name)?, name.clone())]),
-            };
-            match lost
-                .iter()
-                .find(|it| is_running(&self.cluster, &survey, *it.0))
-            {
-                None => break (survey, urls, lost),
-                Some((_, name)) if is_last => bail!("node `{name}` is running; stop it first"),
-                Some(_) => thread::sleep(FADING_TIME / 10),
-            }
-        };
+        let (survey, mut urls, lost) = self.survey_once_gone(&name)?;
         let compare = || self.compare_with_archive(&survey, &urls, &lost);
         let (stale, not_compared) = output.during("comparing with the archive", compare)?;
         let losses = Vec::from_iter(stale.iter().map(|it| &it.loss));
@@ -138,6 +124,27 @@ impl Lost {
                 text + &given_up + &revival.describe()
             },
         )
+    }
+
+    /// Returns the survey, the URLs that answered it, and the names of the lost nodes. It fails if one of those is running.
+    fn survey_once_gone(&self, name: &str) -> Result<(Survey, ByNode, ByNode)> {
+        let give_up_at = Instant::now() + FADING_TIME;
+        loop {
+            let is_last = Instant::now() >= give_up_at;
+            let (survey, urls) = survey(&self.cluster, name)?;
+            let lost = match &self.zone {
+                Some(zone) => nodes_of_zone(&survey, zone)?,
+                None => BTreeMap::from([(node_named(&survey, name)?, name.to_owned())]),
+            };
+            match lost
+                .iter()
+                .find(|it| is_running(&self.cluster, &survey, *it.0))
+            {
+                None => return Ok((survey, urls, lost)),
+                Some((_, name)) if is_last => bail!("node `{name}` is running; stop it first"),
+                Some(_) => thread::sleep(FADING_TIME / 10),
+            }
+        }
     }
 
     /// Keeps worlds from going on by an ordinary election. They would then use the positions, and the numbers of the
