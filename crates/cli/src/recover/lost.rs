@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use reprise_node::survey::Survey;
-use reprise_types::NodeId;
 use reprise_types::membership::EntryId;
+use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use super::account::Backups;
@@ -19,6 +19,8 @@ use crate::output::{Output, list};
 
 /// How long a node has to answer for itself, and its peers have to notice that it has just gone.
 const FADING_TIME: Duration = Duration::from_secs(1);
+
+type ByNode = BTreeMap<NodeId, String>;
 
 #[derive(clap::Args)]
 pub(crate) struct Lost {
@@ -58,23 +60,7 @@ impl Readmit {
 impl Lost {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let name = self.name.clone().unwrap_or_default();
-        let give_up_at = Instant::now() + FADING_TIME;
-        let (survey, mut urls, lost) = loop {
-            let is_last = Instant::now() >= give_up_at;
-            let (survey, urls) = survey(&self.cluster, &name)?;
-            let lost = match &self.zone {
-                Some(zone) => nodes_of_zone(&survey, zone)?,
-                None => BTreeMap::from([(node_named(&survey, &name)?, name.clone())]),
-            };
-            match lost
-                .iter()
-                .find(|it| is_running(&self.cluster, &survey, *it.0))
-            {
-                None => break (survey, urls, lost),
-                Some((_, name)) if is_last => bail!("node `{name}` is running; stop it first"),
-                Some(_) => thread::sleep(FADING_TIME / 10),
-            }
-        };
+        let (survey, mut urls, lost) = self.survey_once_gone(&name)?;
         let compare = || self.compare_with_archive(&survey, &urls, &lost);
         let (stale, not_compared) = output.during("comparing with the archive", compare)?;
         let losses = Vec::from_iter(stale.iter().map(|it| &it.loss));
@@ -85,7 +71,7 @@ impl Lost {
              bring back a newer disk of any voter, or add --accept-loss to go on without those writes"
         );
 
-        stale.iter().try_for_each(|it| self.stop(it, &urls))?;
+        self.stop(&stale, &urls)?;
 
         urls.retain(|node, _| !lost.contains_key(node));
         let others = survey.nodes().iter().map(|it| it.id);
@@ -119,7 +105,7 @@ impl Lost {
         };
         output.show(
             &json!({"lost": lost, "worlds": worlds, "not_told": silent, "losses": losses, "not_compared": not_compared,
-                "stopped": revival.stopped}),
+                "stopped": revival.stopped, "directory": revival.directory.0}),
             || {
                 let mut text = format!(
                     "{subject} is lost; it had a seat in {} worlds",
@@ -140,18 +126,49 @@ impl Lost {
         )
     }
 
-    /// Keeps a world from going on by an ordinary election. It would then use the positions, and the numbers of the
-    /// messages and HTTP calls, of the writes that it has lost.
-    fn stop(&self, stale: &Stale, urls: &BTreeMap<NodeId, String>) -> Result<()> {
-        let (world, EntryId { epoch, index }) = (stale.world, stale.archived);
-        let path = format!("archived?world={world}&epoch={epoch}&index={index}");
-        for url in stale.voters.iter().filter_map(|it| urls.get(it)) {
-            let answer = self.cluster.send_to(url, &Request::post(path.clone(), ""));
-            answer.with_context(|| {
+    /// Returns the survey, the URLs that answered it, and the names of the lost nodes. It fails if one of those is running.
+    fn survey_once_gone(&self, name: &str) -> Result<(Survey, ByNode, ByNode)> {
+        let give_up_at = Instant::now() + FADING_TIME;
+        loop {
+            let is_last = Instant::now() >= give_up_at;
+            let (survey, urls) = survey(&self.cluster, name)?;
+            let lost = match &self.zone {
+                Some(zone) => nodes_of_zone(&survey, zone)?,
+                None => BTreeMap::from([(node_named(&survey, name)?, name.to_owned())]),
+            };
+            match lost
+                .iter()
+                .find(|it| is_running(&self.cluster, &survey, *it.0))
+            {
+                None => return Ok((survey, urls, lost)),
+                Some((_, name)) if is_last => bail!("node `{name}` is running; stop it first"),
+                Some(_) => thread::sleep(FADING_TIME / 10),
+            }
+        }
+    }
+
+    /// Keeps worlds from going on by an ordinary election. They would then use the positions, and the numbers of the
+    /// messages and HTTP calls, of the writes that they have lost.
+    fn stop(&self, stale: &[Stale], urls: &BTreeMap<NodeId, String>) -> Result<()> {
+        let tell = |node: &NodeId, world, EntryId { epoch, index }| {
+            let path = format!("archived?world={world}&epoch={epoch}&index={index}");
+            let url = urls
+                .get(node)
+                .context("a voter has stopped answering; run this again")?;
+            let answer = self.cluster.send_to(url, &Request::post(path, ""));
+            answer.map(drop).with_context(|| {
                 format!(
-                    "no node was declared lost, since {url} could not be told what the archive has"
+                    "no node was declared lost, since {url} could not be told what the archive has; upgrade \
+                     that node if it runs an earlier release, and run this again"
                 )
-            })?;
+            })
+        };
+        // Every log has this entry, so it only shows that no world will be left with one voter told.
+        for node in BTreeSet::from_iter(stale.iter().flat_map(|it| &it.voters)) {
+            tell(node, WorldId::DIRECTORY, EntryId::default())?;
+        }
+        for it in stale {
+            (it.voters.iter()).try_for_each(|node| tell(node, it.world, it.archived))?;
         }
         Ok(())
     }
@@ -271,7 +288,6 @@ fn names(answer: &Value) -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     use reprise_node::survey::Inventory;
-    use reprise_types::WorldId;
 
     use super::*;
 

@@ -10,7 +10,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Features, Guarded, Moment, WorldId};
 
 use super::Running;
-use crate::limits::{FAILED_TIMER_COPIES, USUAL_MODULE_BYTES};
+use crate::limits::USUAL_MODULE_BYTES;
 use crate::offenders;
 
 impl Running {
@@ -67,6 +67,11 @@ impl Running {
         }
 
         self.announced = Some(index);
+        self.report_progress(effects);
+    }
+
+    fn report_progress(&mut self, effects: &mut Vec<Effect>) {
+        let Label { world, index, .. } = self.applied;
         let progress = ToReplicator::Executed(Box::new(Progress {
             generation: self.generation(),
             index,
@@ -95,7 +100,8 @@ impl Running {
             bytes: self.world.room().used_bytes,
             declared_memory_bytes: self.world.declared_memory_bytes(),
             spare_memory_bytes: self.world.touched_memory_bytes() + self.logs.spare_bytes(),
-            unweighed_bytes: self.world.failed_timers().bytes() * FAILED_TIMER_COPIES
+            failed_timer_bytes: self.world.failed_timers().bytes(),
+            unweighed_bytes: self.world.failed_timers().bytes()
                 + self.world.module_bytes().saturating_sub(USUAL_MODULE_BYTES),
             draft_bytes: self.world.draft_bytes(),
             is_upgrade_short_of_room: self.world.is_upgrade_short_of_room(),
