@@ -26,6 +26,22 @@ pub fn stop_at_once() {
     }
 }
 
+/// Whether the process ignores a signal, as one that a shell has started in the background ignores Ctrl-C.
+#[cfg_attr(not(unix), allow(unused_variables))]
+pub fn is_ignored(signal: c_int) -> bool {
+    cfg_select! {
+        unix => {
+            // SAFETY: all zeroes are a valid `sigaction`, and without a new action the call only fills that in.
+            unsafe {
+                let mut action: libc::sigaction = std::mem::zeroed();
+                libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
+                    && action.sa_sigaction == libc::SIG_IGN
+            }
+        }
+        _ => false,
+    }
+}
+
 /// Hears one of [`STOP_SIGNALS`] in a task. On Windows each is Ctrl-C.
 pub struct Listener(#[cfg(unix)] Signal);
 

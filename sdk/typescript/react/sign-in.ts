@@ -48,6 +48,8 @@ export class SignIn {
   /** The answer of a function that was asked as the page loaded, until it comes or is first waited for. */
   #first: Promise<string> | undefined;
   #isPausing = false;
+  /** How many checks there have been. Only the last is repeated, or slow failures would multiply. */
+  #checks = 0;
   #retryMs = RETRY_MS;
   /** Runs from the first failure of a function for which calls wait. */
   #doubt: ReturnType<typeof setTimeout> | undefined;
@@ -154,7 +156,9 @@ export class SignIn {
       void this.check();
     }, CHECK_PAUSE_MS);
     const ask = async () => playerOf((await refresh?.()) ?? "");
-    const askAgain = () => number === this.#newest.number && this.check(true);
+    const check = ++this.#checks;
+    const askAgain = () =>
+      check === this.#checks && number === this.#newest.number && this.check(true);
     const overdue = this.#holds.has(number) ? setTimeout(askAgain, ANSWER_MS) : undefined;
     try {
       const player = await ask();

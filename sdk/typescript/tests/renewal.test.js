@@ -6,7 +6,7 @@ import { setImmediate as settle } from "node:timers/promises";
 import { SignIn } from "../react/sign-in.ts";
 import { Renewal } from "../src/session/renewal.ts";
 
-/** Returns a function that lets the longest of the waits end. */
+/** Returns a function that lets the waits end, or those up to some length. */
 function stopTime(mock) {
   const timers = new Map();
   mock.method(globalThis, "setTimeout", (callback, milliseconds, ...rest) => {
@@ -15,10 +15,10 @@ function stopTime(mock) {
     return timer;
   });
   mock.method(globalThis, "clearTimeout", (timer) => timers.delete(timer));
-  return async () => {
+  return async (longest = Infinity) => {
     await settle();
-    for (const [timer, [, ring]] of [...timers].sort((a, b) => a[1][0] - b[1][0])) {
-      if (timers.delete(timer)) ring();
+    for (const [timer, [milliseconds, ring]] of [...timers].sort((a, b) => a[1][0] - b[1][0])) {
+      if (milliseconds <= longest && timers.delete(timer)) ring();
     }
     await settle();
   };
@@ -84,4 +84,19 @@ test("so does a page whose calls wait for its newest function", async ({ mock })
   await wait();
 
   assert.equal(holds, 0);
+});
+
+test("a request that fails after it has been repeated is not repeated again", async ({ mock }) => {
+  const [wait, failures] = [stopTime(mock), []];
+  const signIn = new SignIn({ refreshToken: () => "ann" }, false, () => {});
+  await signIn.begin();
+  signIn.guard({ holdCalls: () => () => {} }, () => {});
+  signIn.follow(() => new Promise((_, fail) => failures.push(fail)));
+  void signIn.check();
+  await wait();
+
+  failures[0]();
+  await wait(5000);
+
+  assert.equal(failures.length, 2);
 });

@@ -15,10 +15,14 @@ pub(crate) enum Repeat {
 }
 
 impl Request {
+    pub(crate) fn in_context(self, context: Option<String>) -> Self {
+        Self { context, ..self }
+    }
+
     /// Adds the doubt and its remedy to a refusal that leaves a write's outcome unknown.
     pub(super) fn explain(&self, refusal: Refusal) -> Refusal {
-        match self.advice().filter(|_| refusal.is_in_doubt()) {
-            Some(advice) => refusal.after(&format!("the request may or may not have run{advice}")),
+        match self.doubt().filter(|_| refusal.is_in_doubt()) {
+            Some(doubt) => refusal.after(&doubt),
             None => refusal,
         }
     }
@@ -35,8 +39,15 @@ impl Request {
 
     /// A key that the command has drawn would be lost with its process.
     pub(super) fn advice_if_interrupted(&self) -> Option<String> {
-        let advice = matches!(self.repeat, Some(Repeat::ByKey)).then(|| self.advice())??;
-        Some(format!("the request may or may not have run{advice}"))
+        matches!(self.repeat, Some(Repeat::ByKey)).then(|| self.doubt())?
+    }
+
+    fn doubt(&self) -> Option<String> {
+        let (context, advice) = (self.context.as_ref(), self.advice()?);
+        let context = context.map_or(String::new(), |it| format!("{it}: "));
+        Some(format!(
+            "{context}the request may or may not have run{advice}"
+        ))
     }
 
     fn advice(&self) -> Option<String> {

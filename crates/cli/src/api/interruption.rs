@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Once, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use reprise_os::signal::STOP_SIGNALS;
+use reprise_os::signal::{STOP_SIGNALS, is_ignored};
 use reprise_types::Escaped;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -48,7 +48,7 @@ fn watch() -> io::Result<()> {
             stop_if_asked();
         }
     })?;
-    for signal in STOP_SIGNALS {
+    for signal in STOP_SIGNALS.into_iter().filter(|&it| !is_ignored(it)) {
         signal_hook::flag::register_usize(signal, SIGNAL.clone(), signal as usize)?;
     }
     Ok(())

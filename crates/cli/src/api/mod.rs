@@ -105,6 +105,8 @@ pub(crate) struct Request {
     is_repeatable: bool,
     /// What its user is advised if it writes, and ends with no known outcome.
     repeat: Option<Repeat>,
+    /// What they are told first, if the write is one of several.
+    context: Option<String>,
     /// For each attempt.
     timeout: Duration,
     /// How long it goes on being retried once an attempt's outcome is unknown.
@@ -129,6 +131,7 @@ impl Request {
             seeks_nonce: false,
             is_repeatable: false,
             repeat: Some(Repeat::Unadvised),
+            context: None,
             timeout: ANSWER_TIMEOUT,
             settling_timeout: TIMEOUT,
         }

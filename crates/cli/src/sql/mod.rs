@@ -174,16 +174,15 @@ impl Sql {
             self.at.is_none(),
             "the past cannot be changed; leave out --at"
         );
-        let (target, request) = (self.target.pinned()?, Request::post("sql", sql));
-        let answer = target.send_by_key(request, self.key.as_deref());
-        let answer = answer.map_err(|it| match it.is_in_doubt() && self.query.is_none() {
-            true => it.after(&format!(
+        let context = self.query.is_none().then(|| {
+            format!(
                 "`{:.QUOTED_CHARS$}` is in doubt, and nothing before it is; give it alone, as the argument of \
                  `reprise sql`",
                 sql.trim()
-            )),
-            false => it,
-        })?;
+            )
+        });
+        let request = Request::post("sql", sql).in_context(context);
+        let answer = (self.target.pinned()?).send_by_key(request, self.key.as_deref())?;
         output.show(&answer, || {
             let counts = list(&answer["affected"])
                 .iter()

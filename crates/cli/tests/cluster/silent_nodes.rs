@@ -1,7 +1,7 @@
 //! Lists of URLs in which some answer nothing, not even with a reset, as when their machines are gone,
 //! or are cut off from the rest.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -157,4 +157,42 @@ fn a_write_that_is_interrupted_prints_its_key() {
         let said = String::from_utf8(ended.stderr).unwrap();
         assert_says(said, &format!("repeat it with --key {key}"));
     }
+}
+
+#[test]
+fn a_script_goes_on_ignoring_a_signal_and_names_the_statement_at_which_another_ends_it() {
+    let (note, heard) = mpsc::channel();
+    let node = pretend(move |head| {
+        if head.starts_with("POST") {
+            _ = note.send(());
+            thread::sleep(PATIENCE);
+        }
+        (200, CONFIRMED)
+    });
+    let mut child = Command::new("sh")
+        .args(["-c", "trap '' INT; exec \"$@\"", "sh"])
+        .args([
+            env!("CARGO_BIN_EXE_reprise"),
+            "sql",
+            "--world=bank",
+            "--url",
+            &node,
+        ])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    writeln!(child.stdin.take().unwrap(), "DELETE FROM account;").unwrap();
+    heard.recv_timeout(PATIENCE).unwrap();
+
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    // Nothing shows that a signal has been ignored. If it has yet to be heeded, this test only proves less.
+    thread::sleep(std::time::Duration::from_millis(200));
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+
+    let ended = child.wait_with_output().unwrap();
+    assert_eq!(ended.status.signal(), Some(Signal::TERM.as_raw()));
+    let said = String::from_utf8(ended.stderr).unwrap();
+    assert_says(&said, "`DELETE FROM account");
+    assert_says(&said, "give it alone");
 }
