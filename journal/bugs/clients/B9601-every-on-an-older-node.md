@@ -14,9 +14,11 @@ The changelog tells a studio to generate bindings again, and nowhere to keep new
 An older node refuses the restoration as a whole, with a final error and no `Spoilt`. Each client then forgets all its queries (`abandon` in `sdk/client/src/sans_io/view.rs`, and its likes), and asks no other node.
 `EXISTS` and `COUNT` subqueries are new too, and an invitation or a node's going back moves a client just as a restart does.
 
-**Fix.** If a newer node has accepted a view, each client takes an older node's `bad_query` for a passing refusal. So it keeps its queries, asks again each second, and tries another node after three.
+**Fix.** If a newer node has accepted a view, each client takes an older node's `bad_query` for a passing refusal, for ten seconds. So it keeps its queries, asks again each second, and tries another node after three.
 Refusing the new forms until revision 8 would not have helped, since nodes of 2f4e801e accept them.
 
 **Test.** `a_view_that_an_older_node_does_not_understand_is_taken_to_another`, which was seen to fail, and is replayed in TypeScript and C#.
 
-**Cost.** The whole view stands still until the client reaches an upgraded node, since the older one does not name the query. The game hears that it is lost after ten seconds only if a verdict waits for it.
+**Cost.** The whole view stands still until the client reaches an upgraded node, since the older one does not name the query. Verdicts wait with it.
+
+**Still open.** If the client finds no upgraded node in ten seconds, the whole view is lost as before, and the game is told why. See [B9974](B9974-going-back-freezes-a-client.md).

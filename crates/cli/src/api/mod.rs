@@ -406,7 +406,7 @@ impl Cluster {
         let mut give_up_at = began + TIMEOUT;
         let (mut unsettled, mut unconfirmed) = (None, None);
         let mut unasked = Vec::from_iter(&self.urls);
-        let mut turn = self.next_alive(0);
+        let mut turn = self.next_alive(0, HEAD_START);
         loop {
             let url = &self.urls[turn];
             unasked.retain(|&it| it != url);
@@ -436,7 +436,8 @@ impl Cluster {
             // However late it is, a node that has had no turn gets one, even if it is slow.
             let is_owed = |url| unasked.contains(&url) && self.is_alive(url, TIMEOUT);
             let next = match (may_repeat, has_time) {
-                (true, true) => Some(self.next_alive(turn + 1)),
+                // In a race, a near node that has refused would take the turns of far ones that serve.
+                (true, true) => Some(self.next_alive(turn + 1, ALIVE_TIMEOUT)),
                 (true, false) => self.urls.iter().position(is_owed),
                 (false, _) => None,
             };
@@ -505,16 +506,17 @@ impl Cluster {
         others().next().is_some()
             && !self.probe(url, LOST_TIMEOUT)
             && self
-                .first_to_answer(others().enumerate(), |_| false)
+                .first_to_answer(others().enumerate(), HEAD_START, |_| false)
                 .is_some()
     }
 
     /// The next turn from this one whose node is alive, or this one if none is. A paused node takes
     /// connections, and a request that it has been sent can be neither taken back nor always repeated.
-    fn next_alive(&self, turn: usize) -> usize {
+    fn next_alive(&self, turn: usize, head_start: Duration) -> usize {
         let count = self.urls.len();
         let turns = (turn..turn + count).map(|it| (it % count, &self.urls[it % count]));
-        let alive = self.first_to_answer(turns, |url| count == 1 || has_just_served(url));
+        let alive =
+            self.first_to_answer(turns, head_start, |url| count == 1 || has_just_served(url));
         alive.unwrap_or(turn % count)
     }
 
@@ -523,6 +525,7 @@ impl Cluster {
     fn first_to_answer<'a>(
         &self,
         nodes: impl Iterator<Item = (usize, &'a String)>,
+        head_start: Duration,
         is_known_alive: impl Fn(&str) -> bool,
     ) -> Option<usize> {
         let (tell, answers) = mpsc::channel();
@@ -533,7 +536,7 @@ impl Cluster {
             let (cluster, url, tell) = (self.clone(), url.clone(), tell.clone());
             let probe = move || _ = tell.send(cluster.probe(&url, ALIVE_TIMEOUT).then_some(number));
             reprise_server::spawn_detached(thread::Builder::new(), probe).ok()?;
-            if let Ok(Some(alive)) = answers.recv_timeout(HEAD_START) {
+            if let Ok(Some(alive)) = answers.recv_timeout(head_start) {
                 return Some(alive);
             }
         }

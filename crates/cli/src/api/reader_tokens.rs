@@ -53,7 +53,7 @@ impl Cluster {
 
         // A named node may have lost its disk, and know only the founders.
         let mut guides = self.urls.clone();
-        guides.rotate_left(self.next_alive(0));
+        guides.rotate_left(self.next_alive(0, super::HEAD_START));
         let voters = known.iter().filter(|it| it.1.reader_token.is_none());
         guides.extend(
             voters

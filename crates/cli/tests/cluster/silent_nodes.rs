@@ -116,13 +116,15 @@ fn a_write_gets_its_nonce_from_a_node_that_is_in_touch() {
         false => (503, r#"{"error":{"code":"unavailable","message":"no"}}"#),
     });
     let in_touch = pretend(|head| {
+        // It is farther away than a head start.
+        thread::sleep(std::time::Duration::from_millis(600));
         let has_nonce = (head.to_lowercase()).contains("reprise-nonce: 0000000000000001");
         match head.starts_with("GET") || has_nonce {
             true => (200, CONFIRMED),
             false => (428, r#"{"error":{"code":"nonce_required","message":"no"}}"#),
         }
     });
-    let urls = [SilentNode::new().url(), cut_off, in_touch];
+    let urls = [cut_off, in_touch];
 
     output(&mut command_at(&urls, &["sql", "DELETE FROM account"])).unwrap();
 }

@@ -221,7 +221,7 @@ impl Core {
                 self.calls.answered(sequence, answer, now, outbox);
             }
             ServerMessage::Subscribed { request, result } => {
-                let result = self.allow_for_age(result);
+                let result = self.allow_for_age(result, now);
                 let refusal = result.as_ref().err().cloned();
                 (self.view).subscribed(request, result, now, &mut self.outbox)?;
                 refusal
@@ -262,10 +262,13 @@ impl Core {
         Ok(())
     }
 
-    /// An older node may not know a query that a newer one has accepted, so its refusal is not the last word.
-    fn allow_for_age(&mut self, result: Result<Swap, Error>) -> Result<Swap, Error> {
+    /// An older node may not know a query that a newer one has accepted, so its refusal is not the last word at first.
+    fn allow_for_age(&mut self, result: Result<Swap, Error>, now: Moment) -> Result<Swap, Error> {
         let is_newer = self.link.as_ref().is_some_and(|it| it.node.is_some());
-        let may_be_too_old = self.has_newer_view && !is_newer && !self.view.is_live();
+        let may_be_too_old = self.has_newer_view
+            && !is_newer
+            && !self.view.is_live()
+            && !self.view.refusals.call_for_losing(now);
         match result {
             Err(error) if may_be_too_old && error.code == ErrorCode::BadQuery => {
                 let message = format!("this node may be too old for the view: {}", error.message);

@@ -51,3 +51,24 @@ fn a_view_that_an_older_node_does_not_understand_is_taken_to_another() {
             .any(|it| matches!(it, Event::ViewLost(_)))
     );
 }
+
+#[test]
+fn a_view_that_only_older_nodes_are_left_to_refuse_is_lost_in_the_end() {
+    let mut stage = moved();
+
+    for _ in 0..11 {
+        let link = stage.core.link();
+        stage.refuse_swap(ErrorCode::BadQuery);
+        if stage.core.link() != link {
+            stage.welcome(10);
+        }
+        for _ in 0..10 {
+            stage.wait(100);
+            stage.hear(ServerMessage::Pong);
+        }
+    }
+
+    let is_lost =
+        |it: &Event| matches!(it, Event::ViewLost(why) if why.code == ErrorCode::BadQuery);
+    assert!(stage.events.iter().any(is_lost) && stage.core.is_live());
+}

@@ -291,9 +291,10 @@ namespace Reprise
         /// </summary>
         private void Subscribed(long request, Result<Swap> result)
         {
+            var hasTime = !View.IsLive && !(Now >= View.RefusedSince + Limits.RefusedBeforeLosing);
             if (result.Error == null) hasNewerView = link.Speaks != null;
-            // An older node may not know a query that a newer one has accepted, so its refusal is not the last word.
-            else if (hasNewerView && link.Speaks == null && !View.IsLive && result.Error.Code == ErrorCode.BadQuery)
+            // An older node may not know a query that a newer one has accepted, so its refusal is not the last word at first.
+            else if (hasNewerView && link.Speaks == null && hasTime && result.Error.Code == ErrorCode.BadQuery)
                 result.Error = new RepriseException(ErrorCode.Unavailable, $"this node may be too old for the view: {result.Error.Message}", Limits.OlderNodePause);
             View.Subscribed(request, result, Now);
             // A query that is refused for good says nothing of the node's room.

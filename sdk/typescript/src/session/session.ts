@@ -341,13 +341,14 @@ export class Session {
     }
   }
 
-  /** An older node may not know a query that a newer one has accepted, so its refusal is not the last word. */
+  /** An older node may not know a query that a newer one has accepted, so its refusal is not the last word at first. */
   #subscribed(link: Link, request: number, answer: Swap | RepriseError, now: number): void {
     const isNewer = link.nodeId !== undefined;
+    const hasTime = !this.view.isLive && now < this.view.refusedSince + REFUSED_BEFORE_LOSING_MS;
     let result = answer;
     if (!(answer instanceof RepriseError)) {
       this.#hasNewerView = isNewer;
-    } else if (this.#hasNewerView && !isNewer && !this.view.isLive && answer.code === "bad_query") {
+    } else if (this.#hasNewerView && !isNewer && hasTime && answer.code === "bad_query") {
       const message = `this node may be too old for the view: ${answer.message}`;
       result = new RepriseError("unavailable", message, OLDER_NODE_PAUSE_MS);
     }
