@@ -164,6 +164,14 @@ impl Api<'_> {
     ) -> Result<Option<Invocation>, Error> {
         let nonce = self.random.random();
         let id = || self.listed_world(pending).map(|row| row.id);
+        // The restore that holds the fence may have read the world's terms already, and would not pass these on.
+        if matches!(
+            request,
+            FleetRequest::SetAccess(_) | FleetRequest::SetTemplate(_)
+        ) && directory::fence_of(self.directory.tables(), id()?).is_some()
+        {
+            return Err(ErrorCode::Unavailable.because("a restore is replacing that world"));
+        }
         Ok(Some(match request {
             FleetRequest::Nodes
             | FleetRequest::Worlds

@@ -95,6 +95,9 @@ pub(crate) const NEW_WORLD: Weight = Weight {
     bytes: 64 << 20,
     work_us_per_s: 2_000,
 };
+/// How many worlds' unlisted growth a node's overhead may leave out: eight that fit in what is allowed for the node
+/// itself, and its largest sleeping one.
+pub(crate) const UNWEIGHED_COPIES: u64 = 9;
 /// A change in a world's weight that is less than this is not worth logging.
 pub(crate) const LEAST_NEWS: Weight = Weight {
     bytes: 16 << 20,

@@ -13,7 +13,10 @@ use reprise_types::membership::MAX_SEATS;
 use reprise_types::{NodeId, WorldId};
 
 use super::{Burden, Duty, NodeRow, Placement, Sighting, WORLDS_MEMORY_PERCENT, Weight, overheads};
-use crate::limits::{FULL_PERCENT, NOMINAL_COPIES, TOLERATED_IMBALANCE};
+use crate::limits::{
+    FULL_PERCENT, LEAST_NEWS, NOMINAL_COPIES, OVERHEAD_NEWS_DIVISOR, TOLERATED_IMBALANCE,
+    UNWEIGHED_COPIES,
+};
 
 /// Copies, hundredths of the machine's memory, and hundredths of a core. Only the four operations
 /// that IEEE 754 fixes exactly are used on these, so every copy of the directory gets the same.
@@ -280,9 +283,17 @@ impl Site {
         self.row.sighting.machine.memory_bytes
     }
 
-    /// What would be left for rows if all of its worlds were awake.
+    /// The least that would be left for rows if all of its worlds were awake, and as much heavier than their listed
+    /// weights as they can be without that being news.
     pub(super) fn room_bytes(&self) -> u64 {
-        let taken = self.burden.weight.bytes.saturating_add(self.overhead_bytes);
+        let Burden { copies, weight, .. } = self.burden;
+        let lags = [
+            weight.bytes / 3,
+            LEAST_NEWS.bytes * copies.min(UNWEIGHED_COPIES),
+            self.memory_bytes() / OVERHEAD_NEWS_DIVISOR,
+        ];
+        let listed = weight.bytes.saturating_add(self.overhead_bytes);
+        let taken = lags.into_iter().fold(listed, u64::saturating_add);
         (self.memory_bytes() / 100 * WORLDS_MEMORY_PERCENT).saturating_sub(taken)
     }
 

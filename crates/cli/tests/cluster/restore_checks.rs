@@ -524,3 +524,24 @@ fn a_closing_that_only_the_archived_directory_has_is_kept() {
         assert_eq!(new.listed(name)["closed"], true, "{how}");
     }
 }
+
+#[test]
+fn a_world_takes_no_closing_that_its_replacement_would_miss() {
+    let (stage, _folder, archive) = pair();
+    let mut restore = stage.command();
+    restore.args(["restore", "--world=west", "--replace", &archive]);
+    let close = || {
+        let answer = stage.http(
+            0,
+            "PUT",
+            "worlds/west/closed",
+            &stage.token,
+            b"{\"testers\": []}",
+        );
+        assert_says(answer.unwrap().body, "a restore is replacing");
+    };
+
+    crate::rig::delayed_request(&mut restore, &stage.urls[0], "?parts=", close).unwrap();
+
+    stage.order("world close west");
+}

@@ -786,3 +786,31 @@ fn a_world_frees_no_more_room_than_the_others_leave_if_it_sleeps_or_its_nodes_ar
     assert!(fits(MIB, Some(44 * MIB)) && fits(40 * MIB, None));
     assert!(!fits(0, Some(44 * MIB)) && !fits(MIB, None));
 }
+
+#[test]
+fn nor_are_the_others_taken_to_be_as_light_as_they_are_listed() {
+    const MIB: u64 = 1 << 20;
+    let mut cluster = Cluster::new();
+    for row in Vec::from_iter(directory::nodes(cluster.tables())) {
+        let mut sighting = row.sighting;
+        sighting.machine.memory_bytes = 200 * MIB;
+        cluster.call(calls::sight(row.id, sighting)).unwrap();
+    }
+    let leaving = cluster.create("ember").unwrap().id;
+    cluster.create("ash").unwrap();
+    let request = |bytes| directory::RoomRequest {
+        leaving: vec![(leaving, Some(150 * MIB))],
+        arriving: vec![directory::Arrival {
+            name: "ember".into(),
+            bytes,
+            is_forced: true,
+        }],
+        is_together: true,
+    };
+    let fits = |bytes| {
+        let free = [1, 2, 3].map(|it| (NodeId(it), 0)).into();
+        (request(bytes).check(cluster.tables(), free, &[], Revision::NEWEST)).is_ok()
+    };
+
+    assert!(fits(50 * MIB) && !fits(130 * MIB));
+}
