@@ -88,7 +88,8 @@ def stateful_set():
     wait_until_ready(URLS, ready)
     for pod in pods:
         assert [it.stem for folder, _ in pod.mounts.values() for it in folder.rglob("*.key")] == [pod.name]
-        assert "restore_signs" not in pod.machine.log_path.read_text()
+        # A pod has no device that would show a restore, and must say so.
+        assert "restore_signs" in pod.machine.log_path.read_text()
 
     # A rolling update, to a Kubernetes that tells pods their zones.
     for index in reversed(indexes):

@@ -12,3 +12,5 @@ Mounting that device by default was ruled out: it needs a privileged pod or a de
 **Test.** `configuration::no_shipped_file_silences_the_alarm_for_a_restored_machine`.
 
 **Cost.** A new deployment has one warning to answer.
+
+**A changed test.** The rehearsal of the StatefulSet (`tests/deploy/scenes.py`) required that no pod gave this warning, which was the bug. It now requires that each does.

@@ -162,12 +162,8 @@ impl Player {
             }
             "pieces" => return Ok(by_tag(world.tables().piece.iter())),
             "labels" => {
-                return Ok(world
-                    .tables()
-                    .label
-                    .iter()
-                    .map(|it| it.text.clone())
-                    .collect());
+                let tables = world.tables();
+                return Ok(tables.label.iter().map(|it| it.text.clone()).collect());
             }
             "look" => return Ok(self.look(number(0), number(1))),
             "place" => {
