@@ -297,6 +297,14 @@ impl Site {
         (self.memory_bytes() / 100 * WORLDS_MEMORY_PERCENT).saturating_sub(taken)
     }
 
+    /// How far beyond its worlds' share of memory it can count itself. What it has loaded is within the machine's
+    /// memory, and it keeps room for one sleeping world, which may be the largest.
+    pub(super) fn most_bytes_over(&self, largest_bytes: u64) -> u64 {
+        let loaded = self.memory_bytes() / 100 * (100 - WORLDS_MEMORY_PERCENT);
+        let lag = (largest_bytes / 3).max(LEAST_NEWS.bytes);
+        largest_bytes.saturating_add(lag).saturating_add(loaded)
+    }
+
     /// Whether its copies are so many that even an empty one is too much. Rows alone are held back by caps.
     pub(super) fn is_crammed(&self) -> bool {
         let Sighting { is_up, machine, .. } = &self.row.sighting;

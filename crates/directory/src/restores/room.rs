@@ -92,12 +92,28 @@ impl RoomRequest {
                 in_doubt.extend(bytes.is_none().then_some(node));
             }
         }
+        let (leaving, mut largest) = (
+            BTreeSet::from_iter(self.leaving.iter().map(|it| it.0)),
+            BTreeMap::new(),
+        );
+        for placement in crate::placements(tables).filter(|it| !leaving.contains(&it.world)) {
+            for node in placement.goal {
+                let bytes = largest.entry(node).or_default();
+                *bytes = placement.weight.bytes.max(*bytes);
+            }
+        }
         // A world that sleeps may free nothing, and a node with nothing left does not say how far over it is. Such a
-        // node gains only as much as the weights of all its other worlds leave.
+        // node gains only what is sure, by its other worlds' weights or by how far over it can be.
         for (node, free) in free_bytes {
             let most = free.saturating_add(freed.get(node).copied().unwrap_or(0));
-            let site = (placer.nodes.get(node)).filter(|_| *free == 0 || in_doubt.contains(node));
-            *free = site.map_or(most, |it| it.room_bytes().clamp(*free, most));
+            *free = match placer.nodes.get(node) {
+                Some(site) if in_doubt.contains(node) => site.room_bytes().clamp(*free, most),
+                Some(site) if *free == 0 => {
+                    let over = site.most_bytes_over(largest.get(node).copied().unwrap_or(0));
+                    site.room_bytes().clamp(most.saturating_sub(over), most)
+                }
+                _ => most,
+            };
         }
     }
 }

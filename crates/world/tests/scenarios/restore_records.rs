@@ -807,10 +807,17 @@ fn nor_are_the_others_taken_to_be_as_light_as_they_are_listed() {
         }],
         is_together: true,
     };
-    let fits = |bytes| {
+    let fits = |cluster: &Cluster, bytes| {
         let free = [1, 2, 3].map(|it| (NodeId(it), 0)).into();
         (request(bytes).check(cluster.tables(), free, &[], Revision::NEWEST)).is_ok()
     };
 
-    assert!(fits(50 * MIB) && !fits(130 * MIB));
+    assert!(fits(&cluster, 50 * MIB) && !fits(&cluster, 130 * MIB));
+
+    // However many sleep beside it, a node keeps room for only one of them.
+    for nonce in 1..=10 {
+        let sleeper = calls::force_world(&format!("w{nonce}"), nonce, 24 * MIB, &[]);
+        cluster.call(sleeper).unwrap();
+    }
+    assert!(fits(&cluster, 4 * MIB) && !fits(&cluster, 100 * MIB));
 }
