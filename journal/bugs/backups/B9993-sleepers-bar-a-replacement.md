@@ -1,13 +1,13 @@
-# B9993. A world that has filled its nodes cannot be put back, if they have many sleepers
+# B9993. Many sleeping worlds bar the replacement of one that has run away
 
-**Open.** **Found by** the outside check of the later fixes to restores.
+**Fixed, for a successor that is much smaller.** **Found by** the second outside test of this round's fixes to restores.
 
-**How it shows.** Nodes of 200 MB have ten sleepers of 24 MB. A world grows from 4 MB to its cap, of about 120 MB, and a player then wakes one sleeper. `restore --replace` to the time of 4 MB is refused: "it needs 5 MiB, and node `a` would have 0 MiB left".
-2f4e801e restores it. It passes if no sleeper is woken.
+**How it showed.** A world grew from 4 MB to its cap, beside more sleepers than fit. `restore --replace` back to 4 MB was refused for want of room.
 
-**The promise.** backups.md: `--replace` puts a world back. It takes plain use, and is the very case of undoing a bug that has filled a world. Nothing is lost.
+**Cause.** Since [B9964](B9964-sleeper-is-replaced-without-room.md), a node with nothing left was judged by the weights of all its worlds, asleep or not.
 
-**Cause, as read.** [B9964's fix](B9964-sleeper-is-replaced-without-room.md) caused it. A node that has nothing left gains only what the weights of all its other worlds leave (`make_way`, in `crates/directory/src/restores/room.rs`).
-That is nothing wherever more worlds sleep than would fit awake, however large the world that leaves. As in [B9992](B9992-unweighed-sleeper-keeps-the-room.md), only the node knows how far over it is.
+**Fix.** Such a node can be over by no more than the rest of its machine's memory and one sleeping world. Whatever the old world frees beyond that is sure too.
 
-**Test.** `operator-6/b9993_sleepers_bar_a_replacement.py` in `tests/known-bugs`.
+**Left.** Both bounds are cautious, so on such a node a successor of nearly the old size is refused although it may fit. The operator can delete the world, and then restore it. To be exact, each node must report how far over it is.
+
+**Test.** The end of the scenario `nor_are_the_others_taken_to_be_as_light_as_they_are_listed`.
