@@ -91,6 +91,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9981](replication/B9981-lone-slow-calendar-catches-a-clock-up.md) | After `accept-clocks`, a world went on days in the past if one clock had missed the outage |
 | [WARN-7](replication/WARN-7-node-lost-skips-a-store.md) | `node lost` skipped its comparison with an archive in S3, unless it was told where that was |
 | [WARN-8](replication/WARN-8-pods-silence-the-alarm.md) | The Kubernetes file silenced the alarm for a machine that could be restored unnoticed |
+| [B9953](replication/B9953-half-told-world-is-stuck.md) | During an upgrade, `node lost --accept-loss` could tell one voter and leave its world stuck |
+| [B9954](replication/B9954-node-lost-hides-what-is-given-up.md) | `node lost --accept-loss` did not say what went with the directory |
+| [B9982](replication/B9982-closing-ages-receipts.md) | A keyed call ran twice, because its world had been closed for a receipt's lifetime |
 
 ## Storage and corruption
 
@@ -419,6 +422,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [K8-23](backups/K8-23-fence-outlasts-ctrl-c.md) | A world stays fenced for 30 s after `restore --replace` is interrupted |
 | [K8-31](backups/K8-31-histories-blamed-on-the-checker.md) | Two faults in random histories of restores were blamed on the checker, without proof |
 | [K8-4](backups/K8-4-another-cluster-expires-a-pending-match.md) | A cluster expires a match's archive that another cluster has left pending |
+| [B9967](backups/B9967-damage-in-a-lost-era-bars-the-present.md) | Damage in a given-up era barred every later time |
+| [B9968](backups/B9968-empty-namesake-bars-the-past.md) | A new world with no module barred the past of its deleted namesake |
+| [B9991](backups/B9991-closing-amid-a-replacement.md) | A closing just before the record of `--replace` is lost |
+| [B9992](backups/B9992-unweighed-sleeper-keeps-the-room.md) | Small sleeping worlds hide the want of room from a replacement |
+| [B9993](backups/B9993-sleepers-bar-a-replacement.md) | Many sleeping worlds bar the replacement of one that has run away |
+| [B9994](backups/B9994-read-copys-node-becomes-a-voter.md) | `restore --replace` loses a read copy whose node may vote |
 
 ## The fleet
 
@@ -512,6 +521,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9005](fleet/B9005-idle-connections-shut-the-door.md) | Idle HTTP connections kept out every WebSocket, administrator and probe |
 | [WARN-30](fleet/WARN-30-ready-without-loading-a-sleeper.md) | A node might be ready with a binary that could load no sleeping world |
 | | [Sleeping worlds can keep a dead machine's seat for over 20 s](fleet/sleepers-keep-a-dead-seat.md) |
+| [B9951](fleet/B9951-failed-timers-keep-worlds-asleep.md) | One world's failed timers kept every other world of its node asleep |
+| [B9952](fleet/B9952-idle-connections-bar-forwarding.md) | Idle connections kept a node from passing requests on |
 
 ## Messages and calls
 
@@ -667,6 +678,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9806](modules/B9806-event-of-an-upgrade.md) | An event that an upgrade reducer emits reaches no one |
 | [B9807](modules/B9807-shared-build-dir.md) | With Cargo's `build-dir` shared, a publish sends another checkout's module |
 | [B9808](modules/B9808-slices-in-one-call.md) | A job that takes several slices in one call ends twice, and visits its last rows twice |
+| [B9933](modules/B9933-slices-lose-a-jobs-writes.md) | A repeating job that took several slices in one call lost what its visits wrote to its row |
+| [B9934](modules/B9934-sweep-by-hand-deletes-a-job.md) | A repeating job was deleted if another reducer took it to its end |
 
 ## Queries
 
@@ -762,6 +775,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [K8-13](queries/K8-13-hidden-row-stays-in-a-sample.md) | A result with `EVERY` kept a newly hidden row until its next run |
 | [K8-9](queries/K8-9-sample-has-a-later-time.md) | A view could carry the time of a later position |
 | | [A player's frequent `EVERY` query kept their slow one stale for good](queries/frequent-sample-starves-a-slow-one.md) |
+| [B9931](queries/B9931-slow-reports-run-every-second.md) | Deletions in a table with a rule ran every slow report over it each second |
+| [B9932](queries/B9932-early-sample-tells-of-hidden-rows.md) | In a busy table, early samples showed when hidden rows were deleted |
+| [B9937](queries/B9937-overflow-ends-a-sample.md) | One row with a huge float ends a sampled query that squares it |
+| [B9938](queries/B9938-formula-is-counted-twice.md) | A formula of 1,601 terms was refused for having over 2,048 |
 
 ## Clients
 
@@ -933,6 +950,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [RP59](clients/RP59-token-that-never-comes.md) | If one call of `refreshToken` never settled, the client neither asked again nor closed |
 | | [A C# program on Mono could crash or stall as it exited](clients/mono-crashed-at-exit.md) |
 | | [A client was slow to find a world whose only known node had died](clients/only-known-node-dies.md) |
+| [B9935](clients/B9935-pruner-drops-effects.md) | A prediction was wrong if an unread property drew from the same counter |
+| [B9971](clients/B9971-hook-floods-a-failing-issuer.md) | The React hook's requests to a slowly failing issuer multiplied |
+| [B9972](clients/B9972-ignored-signal-ends-a-script.md) | Ctrl-C ended a script that was running in the background |
+| [B9973](clients/B9973-interrupted-script-is-repeated-whole.md) | An interrupted script did not say which statement its key was for |
+| [B9974](clients/B9974-going-back-freezes-a-client.md) | When the only upgraded node went back, a client with `EVERY` in its view froze |
+| [B9975](clients/B9975-near-node-takes-every-turn.md) | A near node that was cut off took the turns of far ones that served |
 
 ## Abuse and overload
 

@@ -1,6 +1,6 @@
 # B9961. `restore --all --open --except` opens the excepted world too
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** A closed world was left for later, and came back open from a plain `restore --all`.
 

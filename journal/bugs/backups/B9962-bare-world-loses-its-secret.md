@@ -1,6 +1,6 @@
 # B9962. A world with no module loses its secret when it is restored onto older nodes
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** The dry run passed. The restore failed after its record, and its repeat took the world for restored.
 

@@ -1,6 +1,6 @@
 # B9963. A tenant cannot take its worlds back to a time whose match has ended
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** `restore --all --replace --at` with an issued token was refused, and no flag helped.
 

@@ -1,6 +1,6 @@
 # B9964. A sleeping world is replaced although its successor has no room
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** Two worlds slept beside one that had grown to its cap. The check passed, and the restore deleted one sleeper and could not fill its successor.
 

@@ -1,6 +1,6 @@
 # B9965. A restore takes up the time of an unrelated world that had the name
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** Clocks had been an hour ahead, and that world was deleted. Its namesake had the right time until `restore --replace`, which put it an hour ahead, so that an alarm rang early.
 

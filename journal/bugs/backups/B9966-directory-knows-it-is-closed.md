@@ -1,6 +1,6 @@
 # B9966. A world comes back open although the archived directory has its closing
 
-**Fixed.** **Found by** the outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of checked restores.
 
 **How it showed.** The world's own folder took no files while it was closed, and the cluster was lost. A restore by name, or of every world to an earlier time, opened it.
 

@@ -1,6 +1,6 @@
 # B9991. A closing just before the record of `--replace` is lost
 
-**Fixed.** **Found by** the second outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of the later fixes to restores.
 
 **How it showed.** `world close` was confirmed between the restore's second check and its record. The new world was open.
 

@@ -1,6 +1,6 @@
 # B9992. Small sleeping worlds hide the want of room from a replacement
 
-**Fixed.** **Found by** the second outside test of this round's fixes to restores.
+**Fixed.** **Found by** the outside check of the later fixes to restores.
 
 **How it showed.** In [B9964](B9964-sleeper-is-replaced-without-room.md)'s scene with sleepers of 15 MB, `--replace` again deleted a world that it could not fill.
 

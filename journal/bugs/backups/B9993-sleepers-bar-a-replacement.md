@@ -1,6 +1,6 @@
 # B9993. Many sleeping worlds bar the replacement of one that has run away
 
-**Fixed, for a successor that is much smaller.** **Found by** the second outside test of this round's fixes to restores.
+**Fixed, for a successor that is much smaller.** **Found by** the outside check of the later fixes to restores.
 
 **How it showed.** A world grew from 4 MB to its cap, beside more sleepers than fit. `restore --replace` back to 4 MB was refused for want of room.
 
