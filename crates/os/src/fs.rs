@@ -9,6 +9,7 @@ pub use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 #[cfg(not(unix))]
 pub use crate::plain_files::{DirBuilderExt, FileExt, OpenOptionsExt};
@@ -102,6 +103,17 @@ pub fn inode(file: &Metadata) -> u64 {
     cfg_select! {
         unix => file.ino(),
         _ => 0,
+    }
+}
+
+/// When a file's inode last changed, which a copy cannot keep. On Windows it is when the file was made.
+pub fn last_change(file: &Metadata) -> Option<SystemTime> {
+    cfg_select! {
+        unix => {
+            let since = std::time::Duration::from_secs(file.ctime().unsigned_abs());
+            SystemTime::UNIX_EPOCH.checked_add(since)
+        }
+        _ => file.created().ok(),
     }
 }
 

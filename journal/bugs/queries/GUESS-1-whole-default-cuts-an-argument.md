@@ -15,4 +15,7 @@ Working it out as a float would have rounded 64-bit ids, and made `gold / $1` ne
 
 The outside check of the fixes found that this missed arithmetic that is only inside a subquery (B9908), which now follows the same rule. In a condition, a parameter is still described as PostgreSQL would describe it.
 
-**What it cost.** A driver that insists on the described type, and is given an integer, needs `$1::bigint`.
+**A wrong turn.** At first all arithmetic got that rule. An existing test then failed: Rust's driver refused an `i64` for `balance = balance + $1`, the commonest write of all.
+So a plain sum keeps its integer parameter, as `gold = $1` does. A driver that cuts fractions still cuts one there, as it does with PostgreSQL.
+
+**What it cost.** In a product or a quotient, a driver that insists on the described type, and is given an integer, needs `$1::bigint`.

@@ -159,8 +159,12 @@ impl<'a> Binder<'a> {
         if self.for_float.take().is_some() {
             self.expect_fractions(formula, false);
         } else if is_integer(column) {
-            let has_arithmetic = formula.iter().any(|it| matches!(it, Piece::Operator(_)));
-            self.expect_fractions(formula, has_arithmetic);
+            // What is only added is as whole as what is stored, and strict drivers send it as an integer.
+            let scales = formula.iter().any(|it| match it {
+                Piece::Operator(it) => !matches!(it, Arithmetic::Add | Arithmetic::Subtract),
+                _ => false,
+            });
+            self.expect_fractions(formula, scales);
         }
         match bound? {
             Bound::Decimal(term, ratio) if is_integer(column) => {

@@ -83,10 +83,11 @@ fn a_fraction_in_arithmetic_for_an_integer_is_sent_and_refused() {
         "gold = gold * $1",
         "gold = gold / $1",
         "gold = (SELECT gold * $1 FROM t LIMIT 1)",
-        "gold = COALESCE($1, 1) + gold",
+        "gold = COALESCE($1, 1) * gold",
     ] {
         assert_eq!(parameters(&game, change), [SqlType::Numeric], "{change}");
         effect_with(&game, change, &["2"]).unwrap();
         assert!(effect_with(&game, change, &["0.5"]).is_err(), "{change}");
     }
+    assert_ne!(parameters(&game, "gold = gold + $1"), [SqlType::Numeric]);
 }

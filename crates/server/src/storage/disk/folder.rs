@@ -141,16 +141,8 @@ impl DataFolder {
     }
 }
 
-/// A copy may keep the time of a file's contents, but not that of its inode.
 fn may_be_unsynced(file: &fs::Metadata) -> bool {
-    let changed = cfg_select! {
-        unix => {
-            std::time::UNIX_EPOCH.checked_add(std::time::Duration::from_secs(
-                std::os::unix::fs::MetadataExt::ctime(file).unsigned_abs(),
-            ))
-        }
-        _ => file.created().ok(),
-    };
+    let changed = reprise_os::fs::last_change(file);
     (changed.and_then(|it| it.elapsed().ok())).is_none_or(|age| age < LONGEST_WRITEBACK)
 }
 
