@@ -1,8 +1,11 @@
 //! The snapshots that peers are fetching, and reading their pieces.
 
+use std::collections::BTreeSet;
+
 use reprise_actor::{Pending, Report};
 use reprise_replication::History;
 use reprise_snapshot::{Proof, Snapshot, SnapshotError};
+use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::host::context::Context;
@@ -12,9 +15,21 @@ use crate::peers::message::{Message, SnapshotMessage};
 
 #[derive(Default)]
 pub(super) struct SnapshotLeases {
-    /// Each snapshot, and until when it is kept.
-    lent: Vec<(Snapshot, Moment)>,
+    lent: Vec<Loan>,
     reads: Vec<Read>,
+}
+
+struct Loan {
+    snapshot: Snapshot,
+    until: Moment,
+    /// Those that it has been offered to.
+    peers: BTreeSet<NodeId>,
+}
+
+impl Loan {
+    fn is_at(&self, index: LogIndex) -> bool {
+        self.snapshot.label().index == index
+    }
 }
 
 struct Read {
@@ -26,7 +41,7 @@ struct Read {
 
 impl SnapshotLeases {
     pub(super) fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
-        self.lent.iter().map(|(snapshot, _)| snapshot)
+        self.lent.iter().map(|it| &it.snapshot)
     }
 
     pub(super) fn offer(
@@ -38,6 +53,7 @@ impl SnapshotLeases {
         context: &mut Context<'_>,
     ) {
         let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
+        let mut peers = self.make_way_for(&snapshot, context);
         let offer = SnapshotMessage::Offer {
             index,
             manifest,
@@ -48,20 +64,41 @@ impl SnapshotLeases {
         if !context.is_crossing(peer, InFlightKey::Offer(index)) {
             context.send_keyed(peer, InFlightKey::Offer(index), Message::Snapshot(offer));
         }
-        self.end(index);
-        self.lent.push((snapshot, context.now() + SNAPSHOT_LEASE));
+        peers.insert(peer);
+        self.lent.push(Loan {
+            snapshot,
+            until: context.now() + SNAPSHOT_LEASE,
+            peers,
+        });
+    }
+
+    /// Ends the loan at this snapshot's index, and returns the peers that may go on fetching.
+    ///
+    /// Peers ask for pieces by the index alone, so another snapshot that has it must be withdrawn from them.
+    fn make_way_for(&mut self, snapshot: &Snapshot, context: &mut Context<'_>) -> BTreeSet<NodeId> {
+        let index = snapshot.label().index;
+        let Some(loan) = self.lent.extract_if(.., |it| it.is_at(index)).next() else {
+            return BTreeSet::new();
+        };
+        if loan.snapshot.manifest() == snapshot.manifest() {
+            return loan.peers;
+        }
+        reached("node: a snapshot on loan gives way to another of its index");
+        self.reads.retain(|it| it.index != index);
+        for peer in loan.peers {
+            let withdrawn = SnapshotMessage::Withdrawn { index };
+            context.send(peer, Message::Snapshot(withdrawn));
+        }
+        BTreeSet::new()
     }
 
     /// Returns whether the snapshot was on loan.
     fn end(&mut self, index: LogIndex) -> bool {
-        let ended = self
-            .lent
-            .extract_if(.., |(it, _)| it.label().index == index);
-        ended.count() > 0
+        self.lent.extract_if(.., |it| it.is_at(index)).count() > 0
     }
 
     pub(super) fn end_unproven(&mut self) {
-        self.lent.retain(|(it, _)| it.proof() == Proof::Proven);
+        self.lent.retain(|it| it.snapshot.proof() == Proof::Proven);
     }
 
     /// Keeps a snapshot for longer, or tells the peer that it is too late.
@@ -71,14 +108,13 @@ impl SnapshotLeases {
         index: LogIndex,
         context: &mut Context<'_>,
     ) -> Option<Snapshot> {
-        let loan = self.lent.iter_mut().find(|it| it.0.label().index == index);
-        let Some((snapshot, until)) = loan else {
+        let Some(loan) = self.lent.iter_mut().find(|it| it.is_at(index)) else {
             let withdrawn = SnapshotMessage::Withdrawn { index };
             context.send(peer, Message::Snapshot(withdrawn));
             return None;
         };
-        *until = context.now() + SNAPSHOT_LEASE;
-        Some(snapshot.clone())
+        loan.until = context.now() + SNAPSHOT_LEASE;
+        Some(loan.snapshot.clone())
     }
 
     pub(super) fn on_reminder(
@@ -132,9 +168,7 @@ impl SnapshotLeases {
 
     /// Returns whether any loan has run out.
     pub(super) fn expire(&mut self, context: &mut Context<'_>) -> bool {
-        let expired = self
-            .lent
-            .extract_if(.., |(_, until)| context.has_come(*until));
+        let expired = self.lent.extract_if(.., |it| context.has_come(it.until));
         expired.count() > 0
     }
 
