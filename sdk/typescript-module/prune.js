@@ -233,13 +233,16 @@ function effectsOn(own, matters) {
     const changesArgument = reached.some((it) =>
       parametersOf(it).some((name) => changes(it, name)),
     );
+    const callsArgument = reached.some((it) =>
+      parametersOf(it).some((name) => calledIn(it).has(name)),
+    );
     return reached.some((text) => {
       // Within a class, esbuild puts an underscore before its name.
       const [names, called] = [new Set(text.match(NAME)), calledIn(text)];
       const isChanged = (/** @type {string} */ it) =>
         changes(text, it) ||
         (CLASS.test(text) && changes(text, `_${it}`)) ||
-        (called.has(it) && (made.has(it) || stateful.has(it))) ||
+        ((called.has(it) || callsArgument) && (made.has(it) || stateful.has(it))) ||
         (changesArgument && holders.has(it));
       return variables.some((it) => names.has(it) && isChanged(it));
     });

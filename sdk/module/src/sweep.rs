@@ -109,7 +109,7 @@ impl Tx {
         }
         if !has_ended || repeating.is_some() {
             self.table().upsert(&job)?;
-            if repeating.is_some() {
+            if repeating.is_some_and(|it| it.is_own) {
                 self.fired = Some((J::declaration().id(), job.to_packed()));
             }
         } else if began != Cursor::default()
@@ -125,10 +125,16 @@ impl Tx {
     /// There is none unless this call is for a row of the job's table, and that row has a period.
     fn repeating<J: Job>(&self, job: &J) -> Option<Repeating> {
         let (_, fired) = (self.fired.as_ref()).filter(|it| it.0 == J::declaration().id())?;
-        has_period::<J>(fired).then(|| Repeating {
-            columns: columns_of::<J>(),
-            fired: fired.clone(),
-            given: job.to_packed(),
+        has_period::<J>(fired).then(|| {
+            let is_own = J::from_packed(fired).is_ok_and(|it| key_of(&it) == key_of(job));
+            // Another job of the table is compared with its own row.
+            let other = (!is_own).then(|| self.stored_row(job)).flatten();
+            Repeating {
+                columns: columns_of::<J>(),
+                fired: other.map_or_else(|| fired.clone(), |it| it.to_packed()),
+                given: job.to_packed(),
+                is_own,
+            }
         })
     }
 
@@ -171,6 +177,8 @@ struct Repeating {
     columns: Vec<Field>,
     fired: Vec<u8>,
     given: Vec<u8>,
+    /// Whether it is the row that this call is for.
+    is_own: bool,
 }
 
 impl Repeating {

@@ -28,7 +28,7 @@ export function sweep(
   sliceRows: number,
   visit: (row: unknown) => void,
 ): boolean {
-  const { name, row, cursor, due } = this.declaration;
+  const { name, row, cursor, due, indexes } = this.declaration;
   const [cursorColumn, dueColumn] = [row.names[cursor], row.names[due]];
   if (cursorColumn === undefined || dueColumn === undefined) {
     throw new TypeError(`\`${name}\` is not a job: give it a \`due\` and a \`cursor\` column`);
@@ -42,9 +42,12 @@ export function sweep(
   let reached = keyIn(began);
   // Slices overwrite the due time, so the cursor carries the one that the first slice found.
   let nextSweep: Timestamp | undefined;
-  const fired = firing?.table === this.declaration ? firing.columns : undefined;
+  const own = firing?.table === this.declaration ? firing.columns : undefined;
+  const given = own && packColumns(row, job);
+  const isOwn = indexes[0]?.columns.every((place) => given?.[place] === own?.[place]);
+  // Another job of the table is compared with its own row.
+  const fired = own && (isOwn ? own : packColumns(row, storedRow(this, job) ?? job));
   if (fired && reached.endsWith(NEXT_SWEEP_MARK)) [reached, nextSweep] = splitNextSweep(reached);
-  const given = fired && packColumns(row, job);
 
   let hasEnded = false;
   for (let visited = 0; visited < sliceRows && !hasEnded; visited++) {
@@ -72,7 +75,7 @@ export function sweep(
   job[dueColumn] = hasEnded ? (nextSweep ?? job[dueColumn]) : (engine.tx as Tx).time + PAUSE_US;
   if (fired ? stored : !hasEnded) {
     this.upsert(job);
-    if (fired) firing = { table: this.declaration, columns: packColumns(row, job) };
+    if (own && isOwn) firing = { table: this.declaration, columns: packColumns(row, job) };
   } else if (began.length > 0 && !hasPeriod(this.declaration, job)) {
     // An earlier slice of this call may have stored the job, which would visit these rows again.
     if (`${storedRow(this, job)?.[cursorColumn]}` === `${began}`) this.delete(...keyOf(this, job));

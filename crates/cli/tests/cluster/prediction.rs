@@ -225,6 +225,10 @@ fn an_unread_property_stays_if_working_it_out_changes_what_a_prediction_reads() 
             "const seed = { n: 0 }; function roll(from, word) { return { id: from.n++ }; }",
             "((word) => roll(seed, word))",
         ),
+        (
+            "const from = (n) => () => n++, draw = from(0), roll = (it, word) => ({ id: it() });",
+            "((word) => roll(draw, word))",
+        ),
     ] {
         let head = format!(
             r#"{head} const items = {{ first: {make}("PUBLIC"), last: {make}(""), code: "SECRET" }};"#

@@ -77,6 +77,21 @@ test("a repeating job keeps what each of the slices of one call wrote to its row
   assert.deepEqual([job?.due, job?.paid], [START + seconds(1), 5]);
 });
 
+test("two repeating jobs that one call sweeps each keep what is written to their rows", async () => {
+  const count = (id: number) =>
+    `() => paydays.update({ ...paydays.get(${id}), paid: paydays.get(${id}).paid + 1 })`;
+  const before = `paydays.insert({ ...job, id: 1, due: tx.time + 9000000n, paid: 10 });
+    paydays.sweep(paydays.get(1), purses, 9, ${count(1)});
+    paydays.sweep(job, purses, 9, ${count(0)});
+    return;`;
+  const world = await start("1000000n", 9, "", { before });
+
+  await world.wait(seconds(0.5));
+
+  const paid = (await world.rows(paydays)).map((it) => it.paid);
+  assert.deepEqual(paid, [5, 15]);
+});
+
 test("a repeating job stays if another reducer takes it to its end", async () => {
   const before = `if (job.id === 0) {
     const other = { ...job, id: 1, every: 1000000n };
