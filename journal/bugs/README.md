@@ -94,6 +94,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9953](replication/B9953-half-told-world-is-stuck.md) | During an upgrade, `node lost --accept-loss` could tell one voter and leave its world stuck |
 | [B9954](replication/B9954-node-lost-hides-what-is-given-up.md) | `node lost --accept-loss` did not say what went with the directory |
 | [B9982](replication/B9982-closing-ages-receipts.md) | A keyed call ran twice, because its world had been closed for a receipt's lifetime |
+| [B9911](replication/B9911-closed-world-keeps-a-tester-throttled.md) | A closed world keeps a tester throttled long after their receipts should have gone |
 
 ## Storage and corruption
 
@@ -143,6 +144,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [WEAK-6](storage/WEAK-6-corrupt-memory-answers-wrongly.md) | A copy with corrupted memory answers wrongly until it is caught |
 | [WEAK-7](storage/WEAK-7-lone-state-is-trusted.md) | The state of a voter that no other can check is trusted |
 | | [A folder that had just been put back could lose its snapshots in a power cut](storage/copied-folder-is-never-synced.md) |
+| | [A peer was sent pieces of another snapshot with the same index](storage/loan-changes-under-a-transfer.md) |
 
 ## Backups and time travel
 
@@ -680,6 +682,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9808](modules/B9808-slices-in-one-call.md) | A job that takes several slices in one call ends twice, and visits its last rows twice |
 | [B9933](modules/B9933-slices-lose-a-jobs-writes.md) | A repeating job that took several slices in one call lost what its visits wrote to its row |
 | [B9934](modules/B9934-sweep-by-hand-deletes-a-job.md) | A repeating job was deleted if another reducer took it to its end |
+| [B9912](modules/B9912-second-job-loses-its-writes.md) | The second job that one call sweeps loses what its visits wrote to its row |
 
 ## Queries
 
@@ -956,6 +959,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9973](clients/B9973-interrupted-script-is-repeated-whole.md) | An interrupted script did not say which statement its key was for |
 | [B9974](clients/B9974-going-back-freezes-a-client.md) | When the only upgraded node went back, a client with `EVERY` in its view froze |
 | [B9975](clients/B9975-near-node-takes-every-turn.md) | A near node that was cut off took the turns of far ones that served |
+| [B9913](clients/B9913-generator-handed-to-a-helper.md) | A prediction is wrong if an unread property hands a generator to a helper |
 
 ## Abuse and overload
 

@@ -2,7 +2,7 @@
 
 **The question.** Are the checks still finding bugs, and how many do the fixes cause?
 
-Three checks took 2f4e801e for about an hour each. Nine more each took a group of fixes, for up to half an hour. A find is *caused* if its script passes on 2f4e801e.
+Three checks took 2f4e801e for about an hour each. Ten more each took a group of fixes, for up to half an hour. A find is *caused* if its script passes on 2f4e801e.
 
 | Check | Ids | Finds | Caused by a fix |
 |---|---|---|---|
@@ -18,7 +18,8 @@ Three checks took 2f4e801e for about an hour each. Nine more each took a group o
 | [Eras and guards](outside-check-of-the-fixes-to-eras-and-guards.md) | B9951 to B9954 | 4 | 2 |
 | [Clients and the command](outside-check-of-the-fixes-to-clients-and-the-command.md) | B9971 to B9975 | 5 | 5 |
 | [Later fixes to restores](outside-check-of-the-later-fixes-to-restores.md) | B9991 to B9994 | 4 | 1 |
-| In all | | 67 | 28 |
+| [The last fixes](outside-check-of-the-last-fixes-after-2f4e801e.md) | B9911 to B9913 | 3 | 3 |
+| In all | | 70 | 31 |
 
 Every check found something, so the finds have not begun to run out. None showed the core losing a confirmed write.
 
@@ -26,6 +27,6 @@ Every check found something, so the finds have not begun to run out. None showed
 
 **What took three tries.** Whether a replaced world will fit: B8302, B9964, then B9992 and B9993. Each try worked the room out from figures that lag. The next should have the nodes report it.
 
-**The machine.** Its load was 100 to 250 on 32 cores, so these checks say little about delays. Three of the gate's six fault tests missed their deadlines for progress under that load, with every gateway overloaded and no other promise broken but that sessions expired. No speed was measured.
+**The machine.** Its load was 100 to 250 on 32 cores, so these checks say little about delays. Three of the gate's six fault tests missed their deadlines for progress under that load, with every gateway overloaded and no other promise broken but that sessions expired. They passed on quieter cores. No speed was measured.
 
 **Seeds that fail, with no diagnosis.** In 977000390, a world's time stands still after wrong calendars and a power cut. In 367, liveness fails over a revoked token after an accepted loss. Each was seen on one branch, and any change reshuffles the seeds.

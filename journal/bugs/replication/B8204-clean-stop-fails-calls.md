@@ -14,3 +14,5 @@ That is the rule for stalls, which was left alone. It did not show on real nodes
 **Test.** The scenario `handover_on_slow_disks`, which lengthens the limit for a stall so as to test this wait alone.
 
 **Cost.** On slow disks, a request waits up to three seconds longer before it is told that there is no primary.
+
+**The second reading** found the scenario `handover_on_slow_disks` too lax. It ends as soon as there is a new primary, watches only two copies, and raises `disk_stall`, so it says nothing of the defaults. It is still to be replaced.
