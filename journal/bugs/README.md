@@ -1070,3 +1070,4 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [—](checks/upgrade-of-a-full-world.md) | A player whom an upgrade put out of a full world was owed a view |
 | [B8906](checks/B8906-added-night-always-counts.md) | `launch-night --add` says that nothing was stolen, and that the night counts, whatever the generators saw |
 | | [The linter could fail by chance beside a build](checks/linter-walks-the-build-folder.md) |
+| | [A test of tokens failed by chance when it greeted a socket that the client had dropped](checks/scripted-node-greets-a-dropped-spare.md) |

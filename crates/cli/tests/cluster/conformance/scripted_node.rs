@@ -128,23 +128,40 @@ impl ScriptedNode {
 
     /// Hangs up, and waits for the player to come back.
     pub(super) fn accept(&mut self) {
+        assert!(self.try_accept(), "the player has hung up");
+    }
+
+    fn try_accept(&mut self) -> bool {
         self.hang_up();
         wait_until("a connection", || self.is_called());
         let stream = self.caller.take().unwrap();
         stream.set_nonblocking(false).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        self.socket = Some(tungstenite::accept(stream).unwrap());
+        self.socket = tungstenite::accept(stream).ok();
+        self.socket.is_some()
     }
 
-    /// The same, and returns its claim.
+    /// Hangs up, waits for the player to come back, and returns its claim.
     pub(super) fn greet(&mut self) -> Claim {
         self.accept();
+        let hello = self.hear();
+        self.claim_of(hello)
+    }
+
+    /// Whether the player has come and said hello. It may have dropped a spare socket that was still waiting here.
+    pub(super) fn is_greeted(&mut self) -> bool {
+        let has_come = self.is_called() && self.try_accept();
+        let hello = has_come.then(|| self.try_hear()).flatten();
+        hello.map(|it| self.claim_of(it)).is_some()
+    }
+
+    fn claim_of(&mut self, hello: ClientMessage) -> Claim {
         let ClientMessage::Hello {
             token,
             claim,
             attachment,
             ..
-        } = self.hear()
+        } = hello
         else {
             panic!("a client starts with a hello");
         };
@@ -153,7 +170,7 @@ impl ScriptedNode {
         claim
     }
 
-    /// The same, and welcomes it.
+    /// Greets the player, and welcomes it.
     pub(super) fn welcome(&mut self, position: u64) -> Claim {
         let claim = self.greet();
         if self.takes_hashes {

@@ -188,12 +188,11 @@ fn a_view_that_one_node_has_no_room_for_is_resumed_on_another() {
 fn a_token_is_given_up_only_when_a_second_node_turns_it_down() {
     let expired = ServerMessage::Closing(ErrorCode::Unauthenticated.because("it has expired"));
     let deny = |node: &mut ScriptedNode| {
-        let is_called = node.is_called();
-        if is_called {
-            node.greet();
+        let is_greeted = node.is_greeted();
+        if is_greeted {
             node.say(&expired);
         }
-        is_called
+        is_greeted
     };
     ScriptedNode::tell(&[], |ahead, player| {
         let mut other = ahead.successor();
@@ -239,14 +238,12 @@ fn a_revoked_token_is_given_up_though_two_other_nodes_are_slow_to_fail() {
 
         wait_until("the client to stop", || {
             for node in [&mut *first, &mut second] {
-                if node.is_called() {
-                    node.greet();
+                if node.is_greeted() {
                     node.say(&revoked);
                 }
             }
             for node in [&mut slow, &mut slower] {
-                if node.is_called() {
-                    node.greet();
+                if node.is_greeted() {
                     thread::sleep(SILENCE);
                     node.hang_up();
                 }
@@ -271,12 +268,10 @@ fn a_client_that_has_been_held_up_asks_every_node_again_before_it_gives_up_its_t
         // The sound node is in an outage, which is over by the time that the second refusal is read.
         let (mut has_failed, mut is_over) = (false, false);
         wait_until("the client to ask the sound node again", || {
-            if mistaken.is_called() {
-                mistaken.greet();
+            if mistaken.is_greeted() {
                 mistaken.say(&expired);
             }
-            if seconder.is_called() {
-                seconder.greet();
+            if seconder.is_greeted() {
                 if has_failed {
                     thread::sleep(ABSENCE);
                     seconder.say(&expired);
@@ -285,8 +280,7 @@ fn a_client_that_has_been_held_up_asks_every_node_again_before_it_gives_up_its_t
                     seconder.hang_up();
                 }
             }
-            if !is_over && sound.is_called() {
-                sound.greet();
+            if !is_over && sound.is_greeted() {
                 sound.hang_up();
                 has_failed = true;
             }
