@@ -52,7 +52,8 @@ impl Histogram {
         self.sum_us.add(micros);
     }
 
-    pub(super) fn absorb(&self, other: &Self) {
+    /// Counts all of another's too.
+    pub fn absorb(&self, other: &Self) {
         for (ours, theirs) in self.buckets.iter().zip(&other.buckets) {
             ours.add(theirs.get());
         }

@@ -93,6 +93,7 @@ impl Part for ReplicatorPart {
                     // If the log's thread has failed, it has said why and the process is exiting.
                     _ = log.send(Write {
                         number: write,
+                        sent_at: clock::steady(),
                         records,
                     });
                 }

@@ -120,6 +120,10 @@ impl Executors {
         self.pool.waiting()
     }
 
+    pub(crate) fn add_waits_to(&self, sum: &reprise_metrics::Histogram) {
+        self.pool.add_waits_to(sum);
+    }
+
     pub(crate) fn cores(&self) -> &Cores {
         &self.cores
     }

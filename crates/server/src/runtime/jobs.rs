@@ -58,6 +58,11 @@ impl<Key: Copy + Eq + Hash + Send + 'static> Jobs<Key> {
         self.pool.waiting() + lanes.values().map(|it| it.waiting.len()).sum::<usize>()
     }
 
+    /// Those in the pool's queue, and not in a lane.
+    pub(crate) fn add_waits_to(&self, sum: &reprise_metrics::Histogram) {
+        self.pool.add_waits_to(sum);
+    }
+
     pub(crate) fn submit(&self, key: Key, work: impl FnOnce() + Send + 'static) {
         let Some(work) = enter(&mut self.lanes.lock(), key, self.width, Box::new(work)) else {
             return;

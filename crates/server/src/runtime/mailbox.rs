@@ -5,8 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use mio::Waker;
 use parking_lot::Mutex;
+use reprise_metrics::Histogram;
 
+use crate::runtime::clock;
 use crate::runtime::shards::Turn;
+use crate::runtime::waits::Waits;
 
 pub(crate) struct Mailbox<T> {
     state: Mutex<State<T>>,
@@ -18,6 +21,8 @@ struct State<T> {
     mail: Vec<T>,
     /// These are for whichever shard has the actor.
     turns: Vec<Turn>,
+    mail_waits: Waits,
+    turn_waits: Waits,
     is_summoned: bool,
     is_asleep: bool,
 }
@@ -57,6 +62,8 @@ impl<T> Mailbox<T> {
         let state = Mutex::new(State {
             mail: Vec::new(),
             turns: Vec::new(),
+            mail_waits: Waits::default(),
+            turn_waits: Waits::default(),
             is_summoned: false,
             is_asleep: false,
         });
@@ -68,14 +75,30 @@ impl<T> Mailbox<T> {
     }
 
     pub(crate) fn post(&self, mail: impl IntoIterator<Item = T>) {
-        self.change(|state| state.mail.extend(mail));
+        let now = clock::steady();
+        self.change(|state| {
+            state.mail.extend(mail);
+            state.mail_waits.begin(now);
+        });
     }
 
     pub(crate) fn post_turn(&self, turn: Turn) {
-        match self.takes_turns.load(Relaxed) {
-            true => self.change(|state| state.turns.push(turn)),
-            false => turn.send_to_pool(),
+        if !self.takes_turns.load(Relaxed) {
+            return turn.send_to_pool();
         }
+        let now = clock::steady();
+        self.change(|state| {
+            state.turns.push(turn);
+            state.turn_waits.begin(now);
+        });
+    }
+
+    pub(crate) fn add_mail_waits_to(&self, sum: &Histogram) {
+        self.state.lock().mail_waits.add_to(sum);
+    }
+
+    pub(crate) fn add_turn_waits_to(&self, sum: &Histogram) {
+        self.state.lock().turn_waits.add_to(sum);
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -86,6 +109,7 @@ impl<T> Mailbox<T> {
     pub(crate) fn collect(&self, list: &mut Vec<T>) {
         let mut state = self.state.lock();
         state.is_asleep = false;
+        state.mail_waits.end_all();
         match list.is_empty() {
             true => mem::swap(&mut state.mail, list),
             false => list.append(&mut state.mail),
@@ -124,7 +148,9 @@ impl<T: Send> Inbox for Mailbox<T> {
     }
 
     fn take_turns(&self) -> Vec<Turn> {
-        mem::take(&mut self.state.lock().turns)
+        let mut state = self.state.lock();
+        state.turn_waits.end_all();
+        mem::take(&mut state.turns)
     }
 
     fn set_room_for_turns(&self, has_room: bool) {

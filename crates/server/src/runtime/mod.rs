@@ -22,3 +22,4 @@ pub(crate) mod supervisor;
 pub(crate) mod threads;
 pub(crate) mod tls;
 pub(crate) mod views;
+mod waits;

@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, Thread, ThreadId};
 
 use parking_lot::Mutex;
+use reprise_metrics::Histogram;
 use reprise_types::Moment;
 
 use crate::limits::{IDLE_THREAD_LIFETIME, OVERRUN, OVERRUNS_BEFORE_DEMOTION, PAUSES_PER_POLL};
@@ -52,7 +53,9 @@ struct State {
     width: usize,
     /// How many it has, with those that are starting.
     threads: usize,
-    tasks: VecDeque<Task>,
+    /// Each with when it came.
+    tasks: VecDeque<(Moment, Task)>,
+    waits: Histogram,
     asleep: Vec<Thread>,
     workers: Vec<Worker>,
     /// The thread that looks for turns that overrun, while tasks wait.
@@ -105,14 +108,19 @@ impl Pool {
         self.0.lock().tasks.len()
     }
 
+    pub(crate) fn add_waits_to(&self, sum: &Histogram) {
+        sum.absorb(&self.0.lock().waits);
+    }
+
     /// A task that keeps its thread on purpose says this as each of its short turns begins.
     pub(crate) fn note_turn() {
         TURNS.with(|turns| turns.get().map(|turns| turns.fetch_add(1, Relaxed)));
     }
 
     pub(crate) fn push(&self, task: Task) {
+        let now = clock::steady();
         let mut state = self.0.lock();
-        state.tasks.push_back(task);
+        state.tasks.push_back((now, task));
         let (sleeper, has_room) = (state.asleep.pop(), state.threads < state.width);
         drop(state);
         match sleeper {
@@ -173,16 +181,17 @@ impl Pool {
                 return unfinished.into_iter().for_each(|task| self.push(task));
             }
 
-            state.tasks.extend(unfinished.take());
+            let now = clock::steady();
+            state.tasks.extend(unfinished.take().map(|it| (now, it)));
             state.workers[place].is_busy = !state.tasks.is_empty();
-            if let Some(mut task) = state.tasks.pop_front() {
+            if let Some((came_at, mut task)) = state.tasks.pop_front() {
+                state.waits.record(now.since(came_at));
                 Self::note_turn();
                 drop(state);
                 (unfinished, idle_since) = (task().then_some(task), None);
                 continue;
             }
 
-            let now = clock::steady();
             if state.threads > 1 && now >= *idle_since.get_or_insert(now) + IDLE_THREAD_LIFETIME {
                 state.threads -= 1;
                 return drop(state.workers.swap_remove(place));

@@ -69,6 +69,10 @@ impl Views {
         self.pool.waiting()
     }
 
+    pub(crate) fn add_waits_to(&self, sum: &reprise_metrics::Histogram) {
+        self.pool.add_waits_to(sum);
+    }
+
     pub(crate) fn post(
         &self,
         (world, id): (WorldId, ViewActorId),

@@ -56,6 +56,10 @@ const QUEUE: Family = Family(
     "reprise_queue_length",
     "What is waiting for a kind of thread.",
 );
+const WAITS: Family = Family(
+    "reprise_queue_seconds",
+    "How long each thing waited for a kind of thread.",
+);
 const WRITE_SPACING: Family = Family(
     "reprise_write_spacing_seconds",
     "The least time between two updates to a watcher, while the node's network is full.",
@@ -89,6 +93,7 @@ pub(crate) struct Gauges {
 #[derive(Default)]
 pub(crate) struct LogGauges {
     flushes: Histogram,
+    waits: Histogram,
     writes: Count,
     flushing_since: Mutex<Option<Moment>>,
 }
@@ -112,6 +117,10 @@ impl Reported {
 }
 
 impl LogGauges {
+    pub(crate) fn note_wait(&self, began_at: Moment) {
+        self.waits.record(clock::steady().since(began_at));
+    }
+
     pub(crate) fn time_flush<T>(&self, writes: u64, flush: impl FnOnce() -> T) -> T {
         let began_at = *self.flushing_since.lock().insert(clock::steady());
         let result = flush();
@@ -126,6 +135,7 @@ impl LogGauges {
         page.add(FLUSHING, &[], now.since(since).as_secs_f64());
         page.add_histogram(FLUSHES, &[], &self.flushes);
         page.add(WRITES, &[], self.writes.get());
+        page.add_histogram(WAITS, &[("queue", "log")], &self.waits);
     }
 }
 
@@ -182,6 +192,7 @@ impl Gauges {
         ] {
             page.add(QUEUE, &[("queue", queue)], length);
         }
+        write_waits(threads, &mut page);
         let spacing = threads.waiting_writes.write_spacing();
         page.add_micros(WRITE_SPACING, &[], spacing.as_micros() as u64);
         page.add(CORES, &[], threads.executors.cores().taken());
@@ -203,6 +214,28 @@ impl Gauges {
             }
         }
     }
+}
+
+fn write_waits(threads: &Addresses, page: &mut Page) {
+    let mut write = |queue, add_to: &dyn Fn(&Histogram)| {
+        let sum = Histogram::default();
+        add_to(&sum);
+        page.add_histogram(WAITS, &[("queue", queue)], &sum);
+    };
+    let gateways = || threads.gateways.iter();
+    write("replicator", &|sum| {
+        threads.replicator.add_mail_waits_to(sum)
+    });
+    write("gateway", &|sum| {
+        gateways().for_each(|it| it.add_mail_waits_to(sum))
+    });
+    write("shard", &|sum| {
+        gateways().for_each(|it| it.add_turn_waits_to(sum))
+    });
+    write("executor", &|sum| threads.executors.add_waits_to(sum));
+    write("views", &|sum| threads.views.add_waits_to(sum));
+    write("replay", &|sum| threads.replay.add_waits_to(sum));
+    write("job", &|sum| threads.jobs.add_waits_to(sum));
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::{iter, thread};
 
 use anyhow::{Context, Result};
 use reprise_node::ReplicatorEvent;
+use reprise_types::Moment;
 use reprise_wal::{Log, LogError, Record};
 
 use super::{Ballast, Scrubber};
@@ -15,6 +16,7 @@ use crate::runtime::mailbox::Mailbox;
 /// An [`Effect::WriteLog`](reprise_node::Effect::WriteLog).
 pub(crate) struct Write {
     pub(crate) number: u64,
+    pub(crate) sent_at: Moment,
     pub(crate) records: Vec<Record>,
 }
 
@@ -53,6 +55,7 @@ fn commit(
     let (before, mut last) = (first.number - 1, first.number);
     for write in iter::once(first).chain(writes.try_iter()) {
         last = write.number;
+        gauges.note_wait(write.sent_at);
         log.append(write.records);
     }
     gauges.time_flush(last - before, || sync(log, ballast, replicator))?;
