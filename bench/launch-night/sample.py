@@ -16,6 +16,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 GAP_S = 2
@@ -31,8 +32,26 @@ METRICS = (
     "reprise_sent_bytes_total",
     "reprise_write_spacing_seconds",
 )
+# Each histogram of waits is summed by its `queue`, or else under this name.
+HISTOGRAMS = {"reprise_queue_seconds_bucket": "", "reprise_world_call_seconds_bucket": "call", "reprise_log_flush_seconds_bucket": "flush"}
 FIRST_PEER_PORT = int(os.environ.get("FIRST_PORT", "7000")) + 500
 PEER_SOCKETS = " or ".join(f"( {end} >= :{FIRST_PEER_PORT} and {end} < :{FIRST_PEER_PORT + 500} )" for end in ("sport", "dport"))
+
+
+class Totals:
+    """Adds up counters that come and go, such as those of threads or worlds, and keeps what the ended ones counted."""
+
+    def __init__(self) -> None:
+        self.last: dict[str, float] = {}
+        self.sums: dict[str, float] = collections.defaultdict(float)
+
+    def update(self, counters: Iterable[tuple[str, str, float]]) -> dict[str, float]:
+        """Each counter has an identity, the name under which it is summed, and a value."""
+        for identity, name, value in counters:
+            last = self.last.get(identity, 0)
+            self.sums[name] += value - last if value >= last else value
+            self.last[identity] = value
+        return {name: round(total, 2) for name, total in self.sums.items()}
 
 
 def processors() -> dict[str, float]:
@@ -41,27 +60,47 @@ def processors() -> dict[str, float]:
     return {"user": user + nice, "kernel": system, "interrupts": irq + softirq, "idle": idle + disk, "stolen": stolen}
 
 
-def seconds_by_name(stats: list[Path]) -> dict[str, list[float]]:
-    """The processor time of each process or thread, under its name without a number."""
-    found: dict[str, list[float]] = collections.defaultdict(list)
-    for path in stats:
+def tasks(folders: Iterable[Path]) -> Iterator[tuple[str, str, float, float]]:
+    """Each process or thread, its name without a number, its processor time, and its waits for a core."""
+    for folder in folders:
         try:
-            name, _, rest = path.read_text().partition("(")[2].rpartition(") ")
+            name, _, rest = (folder / "stat").read_text().partition("(")[2].rpartition(") ")
+            waited_ns = (folder / "schedstat").read_text().split()[1]
         except OSError:
             continue
-        user, system = rest.split()[11:13]
-        found[re.sub(r"[-/ ]?\d.*", "", name)].append((int(user) + int(system)) / TICKS_PER_S)
-    return found
+        fields = rest.split()
+        seconds = (int(fields[11]) + int(fields[12])) / TICKS_PER_S
+        yield f"{folder} {fields[19]}", re.sub(r"[-/ ]?\d.*", "", name), seconds, int(waited_ns) / 1e9
 
 
-def node_threads() -> list[Path]:
+def node_process() -> list[Path]:
     for process in Path("/proc").glob("[0-9]*"):
         try:
             if process.joinpath("cmdline").read_bytes().split(b"\0")[1:2] == [b"node"]:
-                return list(process.glob("task/*/stat"))
+                return [process]
         except OSError:
             continue
     return []
+
+
+class Tasks:
+    """The time of this machine's processes, and of its node's threads."""
+
+    def __init__(self) -> None:
+        self.processes, self.node, self.threads, self.unscheduled = Totals(), Totals(), Totals(), Totals()
+
+    def sample(self) -> dict[str, dict[str, float]]:
+        node = node_process()
+        threads = list(tasks(folder for it in node for folder in it.glob("task/*")))
+        by_name = self.threads.update(it[:3] for it in threads)
+        # A process also counts what its threads did after their last sample, or before their first.
+        whole = sum(self.node.update(it[:3] for it in tasks(node)).values())
+        found = {
+            "processes": self.processes.update(it[:3] for it in tasks(Path("/proc").glob("[0-9]*"))),
+            "threads": by_name | {"unseen": round(whole - sum(by_name.values()), 2)},
+            "waiting_for_a_core": self.unscheduled.update((it[0], it[1], it[3]) for it in threads),
+        }
+        return {kind: {name: seconds for name, seconds in each.items() if seconds >= 0.2} for kind, each in found.items()}
 
 
 def packets_to_peers() -> int:
@@ -96,38 +135,48 @@ def round_trip_ms(host: str, port: int) -> float:
     return round((time.monotonic() - began) * 1000, 1)
 
 
-def scrape(url: str, kit: str) -> dict[str, float]:
+def scrape(url: str, kit: str) -> list[str]:
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {Path(kit, 'token').read_text().strip()}"})
     tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=Path(kit, "tls/authority.pem")))
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=GAP_S) as answer:
-            page = answer.read().decode()
+            return answer.read().decode().splitlines()
     except OSError:
-        return {}
+        return []
+
+
+def metrics_in(page: list[str]) -> dict[str, float]:
     sums: dict[str, float] = collections.defaultdict(float)
-    for line in page.splitlines():
+    for line in page:
         if line.startswith(METRICS):
             sums[re.split("[{ ]", line)[0].removeprefix("reprise_")] += float(line.rpartition(" ")[2])
     return sums
 
 
-def totals(seconds: dict[str, list[float]]) -> dict[str, float]:
-    return {name: round(sum(each), 2) for name, each in seconds.items() if sum(each) >= 0.2}
+def buckets_in(page: list[str]) -> Iterator[tuple[str, str, float]]:
+    """Each is summed under its queue and its upper bound."""
+    for line in page:
+        if (name := line.partition("{")[0]) in HISTOGRAMS:
+            series, _, count = line.rpartition(" ")
+            labels = dict(re.findall(r'(\w+)="([^"]*)"', series))
+            yield series, f"{labels.get('queue', HISTOGRAMS[name])} {labels['le']}", float(count)
 
 
 def main(file: str, other: str, *metrics: str) -> None:
     host, port = other.rsplit(":", 1)
+    running, waits = Tasks(), Totals()
     with open(file, "a", buffering=1) as out:
         while True:
             for number in range(SAMPLES_PER_SCRAPE):
+                page = scrape(*metrics) if metrics and number == 0 else []
                 sample = {
                     "time": round(time.time(), 2),
                     "processors": processors(),
-                    "processes": totals(seconds_by_name(list(Path("/proc").glob("[0-9]*/stat")))),
-                    "threads": totals(seconds_by_name(node_threads())),
+                    **running.sample(),
                     "network": network(),
                     "round_trip_ms": round_trip_ms(host, int(port)),
-                    "metrics": scrape(*metrics) if metrics and number == 0 else {},
+                    "metrics": metrics_in(page),
+                    "waits": waits.update(buckets_in(page)) if page else {},
                 }
                 print(json.dumps(sample, separators=(",", ":")), file=out)
                 time.sleep(GAP_S - time.time() % GAP_S)

@@ -7,6 +7,7 @@ FOLDER has each generator's `generator-N.times`, and what sample.py wrote on eac
 as `node-N.samples` or `generator-N.samples`.
 """
 
+import collections
 import json
 import math
 import sys
@@ -56,7 +57,7 @@ def use_in(samples: list[Sample], window: Window) -> dict[str, float] | None:
         return None
     use = {
         f"{kind} {name}": max(0, total - within[0][kind].get(name, 0)) / seconds
-        for kind in ("processors", "processes", "threads", "network")
+        for kind in ("processors", "processes", "threads", "waiting_for_a_core", "network")
         for name, total in within[-1][kind].items()
     }
     use["round_trip_ms"] = percentile((it["round_trip_ms"] for it in within), 50)
@@ -103,6 +104,33 @@ def show_use(title: str, machines: dict[str, list[Sample]], windows: dict[str, W
     table([title, *windows], rows)
 
 
+def wait_ms(buckets: dict[float, float], percent: float) -> float:
+    """Waits are taken to be spread evenly within a bucket. One beyond the last bound counts as that bound."""
+    wanted, lower, below = buckets[math.inf] * percent / 100, 0.0, 0.0
+    for bound, count in sorted(buckets.items())[:-1]:
+        if count >= wanted:
+            return 1000 * (lower + (bound - lower) * (wanted - below) / (count - below))
+        lower, below = bound, count
+    return 1000 * lower
+
+
+def show_waits(nodes: dict[str, list[Sample]], windows: dict[str, Window]) -> None:
+    """Of all nodes together. `call` is from a call's admission to its answer, and so holds the others."""
+    cells: dict[str, dict[str, str]] = collections.defaultdict(dict)
+    for period, (start, end) in windows.items():
+        queues: dict[str, dict[float, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
+        for samples in nodes.values():
+            within = [it["waits"] for it in samples if it["waits"] and start <= it["time"] <= end]
+            for key, count in within[-1].items() if within else ():
+                queue, bound = key.split()
+                queues[queue][float(bound)] += count - within[0].get(key, 0)
+        for queue, buckets in queues.items():
+            if buckets[math.inf]:
+                cells[queue][period] = f"{wait_ms(buckets, 50):.1f}; {wait_ms(buckets, 99):.0f}"
+    rows = ([queue, *(each.get(it, "") for it in windows)] for queue, each in sorted(cells.items()))
+    table(["Waits in ms: typical; slowest 1%", *windows], rows)
+
+
 def main(folder: Path) -> None:
     generators = {it.stem.removeprefix("generator-"): read_times(it) for it in folder.glob("*.times")}
     windows = show_phases(generators)
@@ -114,6 +142,8 @@ def main(folder: Path) -> None:
         files = folder.glob(f"{kind}-*.samples")
         machines = {it.stem: [json.loads(line) for line in it.read_text().splitlines()] for it in files}
         show_use(f"{title}, in a second: median; most", machines, windows)
+        if kind == "node":
+            show_waits(machines, windows)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,18 @@ impl Cluster {
         command
     }
 
+    /// Runs a command of that binary through any node, and returns what it says in JSON.
+    pub fn order(&self, arguments: &[&str]) -> Result<Json> {
+        let mut command = self.command();
+        command.env("REPRISE_URL", self.urls.join(","));
+        let output = command.arg("--json").args(arguments).output()?;
+        let answer: Json =
+            serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"))?;
+        let message = &answer["error"]["message"];
+        ensure!(output.status.success(), "{arguments:?}: {message}");
+        Ok(answer)
+    }
+
     /// The same cluster, as it is reached at other URLs.
     pub fn at(&self, urls: Vec<String>) -> Self {
         Self {

@@ -219,6 +219,12 @@ impl Game {
     }
 }
 
+/// A game whose world could not be read. It can be checked again, in a copy.
+pub(crate) struct Unread {
+    pub(crate) ending: Ending,
+    pub(crate) error: anyhow::Error,
+}
+
 impl Ending {
     /// Forgets the gathers that looped in this stretch. The model would take any other for wrong.
     pub(crate) fn excuse_blight(mut self, blight: &Window) -> Self {
@@ -231,7 +237,7 @@ impl Ending {
     }
 
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
-        self.check_moving(venue, || None)
+        self.check_moving(venue, || None).map_err(|it| it.error)
     }
 
     /// For a world that may leave the venue's nodes. `locate` gives the URLs of its present voters.
@@ -239,11 +245,19 @@ impl Ending {
         self,
         venue: &Venue,
         locate: impl Fn() -> Option<Vec<String>>,
-    ) -> Result<History> {
+    ) -> Result<History, Box<Unread>> {
         venue.announce(format_args!("Checking {} actions", self.notes.deeds.len()));
         let mut replay = Model::replay(&self.notes);
         let (map, deeds) = (&Map::of(self.size), &self.notes.deeds);
-        let losses = audit::check(venue, map, deeds, &self.travellers, &mut replay, locate)?;
+        let losses = match audit::check(venue, map, deeds, &self.travellers, &mut replay, locate) {
+            Ok(losses) => losses,
+            Err(error) => {
+                return Err(Box::new(Unread {
+                    ending: self,
+                    error,
+                }));
+            }
+        };
         Ok(History {
             size: self.size,
             seed: self.seed,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use reprise_harness::{Shop, wait_for};
 use serde_json::Value as Json;
 
@@ -77,21 +77,7 @@ impl Regions {
 
     /// Runs `reprise`, and returns its answer.
     pub(super) fn order(&self, arguments: &[&str]) -> Result<Json> {
-        let cluster = &self.venues[0].cluster;
-        let mut command = cluster.command();
-        let output = command
-            .env("REPRISE_URL", cluster.urls.join(","))
-            .arg("--json")
-            .args(arguments)
-            .output()?;
-        let answer: Json =
-            serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"))?;
-        ensure!(
-            output.status.success(),
-            "{arguments:?}: {}",
-            answer["error"]["message"]
-        );
-        Ok(answer)
+        self.venues[0].cluster.order(arguments)
     }
 
     /// Waits until nothing is on its way, and counts.

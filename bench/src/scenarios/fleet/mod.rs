@@ -188,6 +188,7 @@ fn check(realms: &[Realm], games: Vec<Game>, venue: &Venue) -> Result<Vec<Histor
             // With the players gone every world weighs less, so the fleet balances itself afresh.
             let locate = || Atlas::read(&venue.cluster).ok()?.find(&realm.name);
             let checked = ending.check_moving(&atlas.home(venue, &realm.name)?, locate);
+            let checked = checked.map_err(|it| it.error);
             checked.with_context(|| realm.name.clone())
         },
     )

@@ -6,14 +6,17 @@ mod milestones;
 mod night;
 mod overseer;
 pub(super) mod shape;
+mod stolen;
 mod tally;
 mod timetable;
 
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use reprise_harness::MachineTime;
 use serde::{Deserialize, Serialize};
 
 use self::crossings::Ferry;
@@ -63,7 +66,7 @@ pub(crate) struct Plan {
     /// Saves what this generator has measured and found, for --add
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
-    /// Plays nothing, and reports on the files that all the generators of one night have saved
+    /// Plays nothing, and reports on the files that all the generators of one night have saved, and the nodes' `.samples`
     #[arg(long, value_name = "FILE", num_args = 1..)]
     add: Vec<PathBuf>,
 }
@@ -76,6 +79,9 @@ struct Part {
     number: usize,
     of: usize,
     tally: Tally,
+    /// When it ran, in seconds since 1970, and how much of that its host stole.
+    period: Range<f64>,
+    stolen_percent: f64,
 }
 
 impl Plan {
@@ -89,12 +95,15 @@ impl Plan {
         );
         let module = Venue::module(options, "lanternfall-regions")?;
         let mut fleet = start(options)?;
+        let (began, machine) = (UNIX_EPOCH.elapsed()?, MachineTime::now()?);
         let part = Part {
             title: format!("launch-night: {}", fleet.describe()),
             seed,
             number: self.number,
             of: self.of,
             tally: self.play(&mut fleet, &module, options, seed)?,
+            period: began.as_secs_f64()..UNIX_EPOCH.elapsed()?.as_secs_f64(),
+            stolen_percent: 100.0 * MachineTime::now()?.stolen_since(machine),
         };
         if let Some(file) = &self.save {
             std::fs::write(file, serde_json::to_vec(&part)?)?;
@@ -171,6 +180,7 @@ impl Plan {
             ferry,
             milestones,
             tally,
+            unread_matches: Mutex::default(),
         };
         night.live_through(games, module, venue.local.as_mut())
     }
@@ -248,13 +258,17 @@ pub(super) fn build(
 }
 
 fn add_up(files: &[PathBuf]) -> Result<Report> {
-    let read =
-        |file: &PathBuf| -> Result<Part> { Ok(serde_json::from_slice(&std::fs::read(file)?)?) };
-    let mut parts = each(files, 1, |it| {
+    let (nodes, files): (Vec<&Path>, Vec<&Path>) = (files.iter().map(PathBuf::as_path))
+        .partition(|it| it.extension().is_some_and(|it| it == "samples"));
+    ensure!(!files.is_empty(), "--add needs the generators' files");
+    let read = |file: &Path| -> Result<Part> { Ok(serde_json::from_slice(&std::fs::read(file)?)?) };
+    let mut parts = each(&files, 1, |it| {
         read(it).with_context(|| it.display().to_string())
     })?;
     parts.sort_by_key(|it| it.number);
     let (title, seed) = (parts[0].title.clone(), parts[0].seed);
+    let period = parts[0].period.clone();
+    let stolen_percent = parts.iter().map(|it| it.stolen_percent).fold(0.0, f64::max);
 
     let mut all = Tally::default();
     for (number, part) in parts.into_iter().enumerate() {
@@ -264,5 +278,7 @@ fn add_up(files: &[PathBuf]) -> Result<Report> {
         );
         all.merge(part.tally);
     }
-    Ok(all.report(title, seed))
+    let mut report = all.report(title, seed);
+    stolen::report(stolen_percent, &nodes, &period, &mut report)?;
+    Ok(report)
 }

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use reprise_harness::{LocalCluster, Usage};
 use reprise_types::Moment;
 
@@ -14,11 +14,13 @@ use super::overseer::oversee;
 use super::tally::Tally;
 use super::timetable::{Timetable, sleep_until};
 use crate::clock;
-use crate::lanternfall::{Ending, Game};
+use crate::lanternfall::{Ending, Game, Unread};
 use crate::scenarios::fleet::atlas::{self, insist};
 use crate::scenarios::fleet::realm::Realm;
 use crate::scenarios::fleet::{WORLDS_AT_ONCE, each, matches};
 use crate::venue::Venue;
+
+const RESTORES_AT_ONCE: usize = 2;
 
 pub(super) struct Night<'a> {
     pub(super) plan: &'a Plan,
@@ -33,6 +35,8 @@ pub(super) struct Night<'a> {
     pub(super) ferry: Ferry<'a>,
     pub(super) milestones: Milestones,
     pub(super) tally: Mutex<Tally>,
+    /// Each with its name. They have usually expired, and are read from the archive when the night is over.
+    pub(super) unread_matches: Mutex<Vec<(String, Box<Unread>)>>,
 }
 
 impl Night<'_> {
@@ -76,7 +80,10 @@ impl Night<'_> {
             |(realm, ending)| {
                 self.count(
                     ending
-                        .and_then(|it| self.check(&realm.name, it))
+                        .and_then(|it| {
+                            (self.check(&realm.name, it))
+                                .map_err(|it| it.error.context(realm.name.clone()))
+                        })
                         .map(|mut tally| {
                             tally.raise(
                                 "worst_world_reply_p99_ms",
@@ -88,6 +95,11 @@ impl Night<'_> {
                 Ok(())
             },
         )?;
+        let unread = std::mem::take(&mut *self.unread_matches.lock().expect("no holder panics"));
+        each(unread, RESTORES_AT_ONCE, |(name, unread)| {
+            self.count(self.check_from_archive(&name, *unread).context(name));
+            Ok(())
+        })?;
         self.milestones.pass("checked")?;
         Ok(self.tally.into_inner().expect("no holder panics"))
     }
@@ -142,6 +154,7 @@ impl Night<'_> {
         tally.add("generators", 1.0);
         tally.add("players_kept_out", 0.0);
         tally.add("unchecked", 0.0);
+        tally.add("matches_restored", 0.0);
         tally.add("worlds", self.realms.len() as f64);
         tally.add(
             "players",
@@ -209,20 +222,35 @@ impl Night<'_> {
             Ok((game, name)) => {
                 let end = self.times.matches.end.min(due + self.match_length);
                 self.keep_pace(std::slice::from_ref(&game), end)?;
-                tally.merge(self.check(&name, game.end()?)?);
+                match self.check(&name, game.end()?) {
+                    Ok(checked) => tally.merge(checked),
+                    Err(unread) => {
+                        (self.unread_matches.lock().expect("no holder panics")).push((name, unread))
+                    }
+                }
             }
             Err(error) => tally.trouble(format!("a match was not entered: {}", error.root_cause())),
         }
         Ok(tally)
     }
 
-    fn check(&self, world: &str, ending: Ending) -> Result<Tally> {
+    /// Restores a match's last state under another name, which does not expire, and checks that.
+    fn check_from_archive(&self, name: &str, unread: Unread) -> Result<Tally> {
+        let (Unread { ending, error }, copy) =
+            (unread, format!("copy_{:016x}", rand::random::<u64>()));
+        let restore = ["restore", "--world", name, "--as", &copy];
+        (self.fleet.cluster.order(&restore))
+            .with_context(|| format!("{error:#}, and it could not be restored"))?;
+        let mut tally = self.check(&copy, ending).map_err(|it| it.error)?;
+        tally.add("matches_restored", 1.0);
+        Ok(tally)
+    }
+
+    fn check(&self, world: &str, ending: Ending) -> Result<Tally, Box<Unread>> {
         let locate = || atlas::present_voters(&self.fleet.cluster, world);
         let home = self.fleet.beside(world, self.fleet.cluster.urls.clone(), 0);
         let ending = ending.with_travellers(self.ferry.travellers_of(world));
-        let history = ending
-            .check_moving(&home, locate)
-            .map_err(|it| it.context(world.to_owned()))?;
+        let history = ending.check_moving(&home, locate)?;
         Ok(Tally::of(&history, &self.times))
     }
 }

@@ -86,6 +86,10 @@ const LAYOUT: [(&str, &[(&str, &str)]); 4] = [
         &[
             ("matches", ""),
             ("matches_missed", ""),
+            (
+                "matches_restored",
+                "to be checked, since they could not be read in time",
+            ),
             ("match_creation_p50_ms", "when calm"),
             ("match_entry_p50_ms", "until all its players are in"),
             ("match_entry_p99_ms", ""),
