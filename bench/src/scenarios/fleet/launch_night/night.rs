@@ -20,8 +20,6 @@ use crate::scenarios::fleet::realm::Realm;
 use crate::scenarios::fleet::{WORLDS_AT_ONCE, each, matches};
 use crate::venue::Venue;
 
-const RESTORES_AT_ONCE: usize = 2;
-
 pub(super) struct Night<'a> {
     pub(super) plan: &'a Plan,
     pub(super) fleet: &'a Venue,
@@ -96,10 +94,9 @@ impl Night<'_> {
             },
         )?;
         let unread = std::mem::take(&mut *self.unread_matches.lock().expect("no holder panics"));
-        each(unread, RESTORES_AT_ONCE, |(name, unread)| {
+        for (name, unread) in unread {
             self.count(self.check_from_archive(&name, *unread).context(name));
-            Ok(())
-        })?;
+        }
         self.milestones.pass("checked")?;
         Ok(self.tally.into_inner().expect("no holder panics"))
     }
@@ -239,8 +236,12 @@ impl Night<'_> {
         let (Unread { ending, error }, copy) =
             (unread, format!("copy_{:016x}", rand::random::<u64>()));
         let restore = ["restore", "--world", name, "--as", &copy];
-        (self.fleet.cluster.order(&restore))
-            .with_context(|| format!("{error:#}, and it could not be restored"))?;
+        // A restore gives way to any other that is recorded meanwhile, such as another generator's.
+        let mut restored = self.fleet.cluster.order(&restore);
+        for _ in 0..self.plan.of {
+            restored = restored.or_else(|_| self.fleet.cluster.order(&restore));
+        }
+        restored.with_context(|| format!("{error:#}, and it could not be restored"))?;
         let mut tally = self.check(&copy, ending).map_err(|it| it.error)?;
         tally.add("matches_restored", 1.0);
         Ok(tally)
