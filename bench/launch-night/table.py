@@ -8,6 +8,7 @@ as `node-N.samples` or `generator-N.samples`.
 """
 
 import collections
+import itertools
 import json
 import math
 import sys
@@ -121,9 +122,12 @@ def show_waits(nodes: dict[str, list[Sample]], windows: dict[str, Window]) -> No
         queues: dict[str, dict[float, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
         for samples in nodes.values():
             within = [it["waits"] for it in samples if it["waits"] and start <= it["time"] <= end]
-            for key, count in within[-1].items() if within else ():
-                queue, bound = key.split()
-                queues[queue][float(bound)] += count - within[0].get(key, 0)
+            for before, after in itertools.pairwise(within):
+                # A machine that has rebooted counts from nothing.
+                has_rebooted = any(after.get(key, 0) < count for key, count in before.items())
+                for key, count in after.items():
+                    queue, bound = key.split()
+                    queues[queue][float(bound)] += count - (0 if has_rebooted else before.get(key, 0))
         for queue, buckets in queues.items():
             if buckets[math.inf]:
                 cells[queue][period] = f"{wait_ms(buckets, 50):.1f}; {wait_ms(buckets, 99):.0f}"
