@@ -44,6 +44,7 @@ use reprise_wal::{Folder, Recovered};
 
 pub use outside::parcel_posted;
 pub use pass::{PASS_INTERVAL, Pass};
+pub use peers::message::names_a_module;
 pub use replicator::{Replicator, Threads, leadership_claimed};
 pub use reprise_actor::Pressure;
 pub use reprise_actor::{

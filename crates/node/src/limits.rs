@@ -43,6 +43,9 @@ pub(crate) const MAX_WAITING_CHUNKED_BYTES: usize = 32 << 20;
 pub(crate) const MAX_PAUSED_CHUNKED_MESSAGES: usize =
     MAX_WAITING_CHUNKED_BYTES / CHUNKING_THRESHOLD_BYTES;
 pub(crate) const MAX_ASSEMBLED_BYTES: usize = MAX_WAITING_CHUNKED_BYTES + (64 << 20);
+/// A node keeps so many of the modules that have crossed its links, and so much of them, which is two of the largest.
+pub(crate) const MAX_SHARED_MODULES: usize = 64;
+pub(crate) const MAX_SHARED_MODULE_BYTES: usize = 2 * reprise_types::limits::MAX_MODULE_BYTES;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// The same for a full disk, if the world has enough others with room.

@@ -75,8 +75,8 @@ pub struct Recovery {
     pub load: Load,
 }
 
-/// The messages and bytes that have been sent from one node to another.
-pub(crate) type Meter = BTreeMap<(NodeId, NodeId), (u64, u64)>;
+/// The messages and bytes that have been sent from one node to another, and the modules that have gone by their hash.
+pub(crate) type Meter = BTreeMap<(NodeId, NodeId), (u64, u64, u64)>;
 
 impl Simulation {
     pub(crate) fn measure_fleet(&mut self, worlds: usize) -> Checked<FleetReport> {
@@ -174,7 +174,7 @@ impl Simulation {
 
         let millis = (self.now().since(start).as_millis() as u64).max(1);
         let mut totals = BTreeMap::<NodeId, (u64, u64, usize)>::new();
-        for ((from, _), (messages, bytes)) in self.meter.take().unwrap_or_default() {
+        for ((from, _), (messages, bytes, _)) in self.meter.take().unwrap_or_default() {
             let total = totals.entry(from).or_default();
             *total = (total.0 + messages, total.1 + bytes, total.2 + 1);
         }

@@ -337,6 +337,8 @@ features! {
     peers_send_frames: 8,
     /// Two nodes that share no played world ping each other seldom.
     peers_ping_slowly: 8,
+    /// A module goes by its hash to a node that holds it, in a peer's message or a publish that is passed on.
+    modules_cross_once: 9,
 
     // World time and the state audit.
 

@@ -36,6 +36,12 @@ impl Metrics {
         self.directory().is_some_and(|it| it.world(world).is_some())
     }
 
+    /// What every node of the cluster can do, as far as this one knows.
+    pub fn features(&self) -> reprise_types::Features {
+        let revision = self.directory().map(|it| it.revision());
+        reprise_types::Features::at(revision.unwrap_or(reprise_types::Revision::FIRST))
+    }
+
     fn is_being_rebuilt(&self, world: WorldId) -> bool {
         let meter = lock(&self.copies).get(&world).and_then(Weak::upgrade);
         meter.is_some_and(|it| it.is_being_rebuilt())

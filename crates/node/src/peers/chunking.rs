@@ -4,7 +4,7 @@
 //! wait behind it. So each world's messages keep their order, and the link still has one order for all that crosses it.
 //! Worlds that have some waiting take turns, which may end within a message.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use reprise_types::{Bytes, Moment, WorldId};
 
@@ -45,6 +45,8 @@ pub(super) struct Dispatch {
 pub(super) struct ChunkedMessages {
     lanes: VecDeque<Lane>,
     waiting_bytes: usize,
+    /// Those that name a [module](super::modules), each with the earlier one that has yet to take it across.
+    pub(super) followers: BTreeMap<u64, u64>,
     /// The chunked messages that had not all gone when their world's turn ended.
     paused: Vec<u64>,
     /// How much the first lane has been let send after the chunked message that began its turn.
@@ -69,6 +71,11 @@ impl ChunkedMessages {
                 .chunked_messages[0]
                 .since,
         )
+    }
+
+    pub(super) fn is_waiting(&self, number: u64) -> bool {
+        let mut all = self.lanes.iter().flat_map(|it| &it.chunked_messages);
+        all.any(|it| it.number == number)
     }
 
     pub(super) fn holds(&self, (world, key): (WorldId, InFlightKey)) -> bool {
@@ -125,7 +132,10 @@ impl ChunkedMessages {
             self.landed_bytes -= bytes;
         }
         let window = (LEAST_CHUNK_WINDOW_BYTES + self.landed_bytes).min(MAX_CHUNK_WINDOW_BYTES);
-        let lane = (self.lanes.front_mut()).filter(|_| self.flying_bytes < window)?;
+        let is_free = |it: &Lane| !self.followers.contains_key(&it.chunked_messages[0].number);
+        let free = (self.lanes.iter().position(is_free)).filter(|_| self.flying_bytes < window)?;
+        self.lanes.rotate_left(free);
+        let lane = &mut self.lanes[0];
 
         let chunked = &lane.chunked_messages[0];
         let (offset, end) = (
@@ -148,6 +158,7 @@ impl ChunkedMessages {
 
         let mut precedes_gap = false;
         if is_last {
+            self.followers.retain(|_, it| *it != part.chunked);
             lane.chunked_messages.pop_front();
             lane.in_flight.pop_front_if(|_| key.is_some());
             self.waiting_bytes -= end;

@@ -41,6 +41,11 @@ pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
     }
 }
 
+/// Whether a message between nodes has a module by its hash, which the simulator cannot tell from its size.
+pub fn names_a_module(message: &[u8]) -> bool {
+    matches!(Envelope::decode(message), Some(Envelope { body: Body::Abridged(it), .. }) if it.is_named())
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Ping(Ping),
@@ -65,6 +70,10 @@ pub(crate) enum Body {
     Frame(super::frame::Frame),
     /// How a ping crosses that [allows](Ping::allows) a longer wait. From revision 8.
     SlowPing(Ping, Duration),
+    /// How a world's message or a frame crosses that has a module. From revision 9.
+    Abridged(super::modules::Abridged),
+    /// The sender does not hold this module, though the receiver may think so. From revision 9.
+    LacksModule(super::modules::ModuleHash),
 }
 
 impl From<Ping> for Body {

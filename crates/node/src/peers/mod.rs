@@ -20,6 +20,7 @@ mod in_flight;
 mod lag;
 mod link;
 pub(crate) mod message;
+mod modules;
 mod patience;
 pub(crate) mod reports;
 mod round_trip;
@@ -71,6 +72,7 @@ pub(crate) struct Peers {
     common_wait: round_trip::Peak,
     misses_every_peer: bool,
     congestion: congestion::Congestion,
+    modules: modules::SharedModules,
 }
 
 #[derive(Default)]
@@ -149,6 +151,7 @@ impl Peers {
             common_wait: Default::default(),
             misses_every_peer: false,
             congestion: Default::default(),
+            modules: Default::default(),
         }
     }
 
@@ -237,11 +240,13 @@ impl Peers {
             }
             body => is_open.then_some(body),
         };
+        let had_body = body.is_some();
+        let body = body.and_then(|it| self.modules.on_body(it, (envelope.from, envelope.boot)));
         Some(Arrival {
             from: envelope.from,
             is_new_process,
             is_news,
-            follows_gap,
+            follows_gap: follows_gap || had_body && body.is_none(),
             founding: envelope.founding,
             is_new_stranger,
             body,

@@ -1,7 +1,7 @@
 //! Sending a message: at once, as a chunked message, or not at all.
 
 use reprise_actor::Effect;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Features, Moment, NodeId};
 
 use super::chunking::ChunkedMessage;
 use super::{InFlightKey, Peers};
@@ -44,11 +44,29 @@ impl Peers {
         let may_be_cut = !matches!(body, Body::World(_, Message::Snapshot(_)))
             && !self.process.config.auth.is_confined();
         let previous = link.sent;
-        let bytes = link.seal(&self.process, self.founding, self.sent, body);
+        let mut bytes = link.seal(&self.process, self.founding, self.sent, body);
         let key = key.filter(|_| bytes.len() > LARGE_MESSAGE_BYTES);
 
+        let revision = (link.health.revision).min(self.process.config.machine.revision);
+        let mut carrier = None;
+        if let Some(boot) = link.boot
+            && may_be_cut
+            && Features::at(revision).modules_cross_once
+            && let Some((abridged, first)) = self.modules.abridge((&bytes, self.sent), (peer, boot))
+        {
+            link.sent = previous;
+            bytes = link.seal(
+                &self.process,
+                self.founding,
+                self.sent,
+                Body::Abridged(abridged),
+            );
+            carrier = first.filter(|&it| link.chunked_messages.is_waiting(it));
+        }
+
         let is_chunked = |&world: &_| {
-            link.chunked_messages.waiting_since(world).is_some()
+            carrier.is_some()
+                || link.chunked_messages.waiting_since(world).is_some()
                 || (may_be_cut && !link.chunked_messages.admit_whole(self.sent, bytes.len()))
         };
         let Some(world) = world.filter(is_chunked) else {
@@ -64,7 +82,10 @@ impl Peers {
             since: now,
         };
         match link.chunked_messages.add(world, chunked) {
-            true => link.sent = previous,
+            true => {
+                link.sent = previous;
+                (link.chunked_messages.followers).extend(carrier.map(|it| (self.sent, it)));
+            }
             false => link.chunked_messages.on_dropped(world),
         }
     }
@@ -76,6 +97,15 @@ impl Peers {
 
     /// Sends the parts that it is time for. They outlast a brief silence, as a connection's queue does.
     pub(crate) fn send_parts(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        for (peer, boot, hash) in std::mem::take(&mut self.modules.owed) {
+            if self
+                .links
+                .get(&peer)
+                .is_some_and(|it| it.boot == Some(boot))
+            {
+                self.send(peer, Body::LacksModule(hash), effects);
+            }
+        }
         let timeout = self.process.config.tuning.request_timeout;
         for (&peer, link) in &mut self.links {
             if let Some(since) = link.down_since {

@@ -131,7 +131,7 @@ impl Reach {
             Body::NodeReport(node_report) => Some(Body::NodeReport(node_report.without_reigns())),
             // A reader is no primary, so it speaks for no world.
             Body::World(_, Message::Outside(_) | Message::Relayed { .. }) => None,
-            Body::World(_, Message::NoCopy { .. }) => Some(body),
+            Body::World(_, Message::NoCopy { .. }) | Body::LacksModule(_) => Some(body),
             Body::World(WorldId::DIRECTORY, message) => {
                 let message = match message {
                     Message::Replication(it) => Message::Replication(as_learner(it)?),

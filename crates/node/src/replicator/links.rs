@@ -323,6 +323,7 @@ impl Replicator {
                 }
             }
             Body::Frame(_) | Body::Part(_) | Body::SlowPing(..) => {}
+            Body::Abridged(_) | Body::LacksModule(_) => {}
         }
     }
 

@@ -99,8 +99,9 @@ impl Simulation {
         self.trace.absorb(self.agenda.now(), &message);
         if self.are_connected(node, peer) {
             if let Some(meter) = &mut self.meter {
-                let (messages, bytes) = meter.entry((node, peer)).or_default();
+                let (messages, bytes, modules) = meter.entry((node, peer)).or_default();
                 (*messages, *bytes) = (*messages + 1, *bytes + message.len() as u64);
+                *modules += u64::from(reprise_node::names_a_module(&message));
             }
             self.send_packet(node, peer, Some(message));
         }

@@ -22,7 +22,9 @@ use tokio::io::copy_bidirectional;
 use tokio::time::{Instant, sleep};
 
 use super::node_links::{Checked, Link, PassedBody, STOPPING};
-use super::{Front, HttpRequest, HttpResponse, client_cookie, redirect, routes, stranger};
+use super::{
+    Front, HttpRequest, HttpResponse, client_cookie, offered_modules, redirect, routes, stranger,
+};
 use crate::front::address_limiter::{FORWARDED_FOR, Visit};
 use crate::limits::{FORWARD_REVIEW, MAX_JSON_BYTES};
 
@@ -161,13 +163,36 @@ impl Front {
             request.extensions_mut().insert(self.bodies.begin(caller));
             held = Some(routes::body(&mut request, MAX_JSON_BYTES).await?);
         }
-        let request = request.map(|streamed| match held {
-            Some(bytes) => PassedBody::Left(bytes.into()),
-            None => PassedBody::Right(streamed),
-        });
         let _in_flight = self.pass()?;
         let Destination { world, urls, .. } = destination;
+        let (head, streamed) = request.into_parts();
+        if let Some(held) = held {
+            let request = (head, held.into());
+            return self.pass_on_held(request, &world, &urls, visit).await;
+        }
+        let request = hyper::Request::from_parts(head, PassedBody::Right(streamed));
         self.try_each_voter(request, &world, &urls, visit).await
+    }
+
+    /// A publish goes without its module, unless the voter that takes it lacks that.
+    async fn pass_on_held(
+        &self,
+        (head, body): (Parts, Bytes),
+        world: &str,
+        urls: &[String],
+        visit: &Arc<Visit>,
+    ) -> Result<Response<Incoming>, Error> {
+        if head.uri.path().split('/').skip(4).eq(["publish"])
+            && self.gauges.actors.features().modules_cross_once
+            && let Some(request) = offered_modules::by_hash(&head, &body)
+        {
+            let answer = self.try_each_voter(request, world, urls, visit).await?;
+            if answer.status() != offered_modules::LACKING {
+                return Ok(answer);
+            }
+        }
+        let request = hyper::Request::from_parts(head, PassedBody::Left(body.into()));
+        self.try_each_voter(request, world, urls, visit).await
     }
 
     /// The body of a request that must not be redirected, if its world turns out to be elsewhere once it has been read.
@@ -240,14 +265,14 @@ impl Front {
         urls: &[String],
         visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
-        let body = hyper::body::Bytes::from_owner(body);
-        let mut copy = hyper::Request::new(PassedBody::Left(body.into()));
+        let mut copy = hyper::Request::new(());
         *copy.method_mut() = request.method().clone();
         *copy.uri_mut() = request.uri().clone();
         *copy.headers_mut() = request.headers().clone();
         self.vouch(copy.headers_mut(), visit);
 
-        let answer = self.try_each_voter(copy, world, urls, visit).await?;
+        let (head, ()) = copy.into_parts();
+        let answer = self.pass_on_held((head, body), world, urls, visit).await?;
         let (head, body) = answer.into_parts();
         let body = body.collect().await.map_err(|_| silence(world))?;
         Ok(Response::from_parts(head, body.to_bytes().into()))

@@ -12,6 +12,7 @@ mod failed_timers;
 mod forwarding;
 mod matches;
 mod node_links;
+mod offered_modules;
 mod options;
 mod outside;
 mod places;
@@ -82,8 +83,8 @@ enum Route {
     ReaderTokens(Option<String>),
     /// A world's name and nonce.
     ArchiveEnd((String, u64)),
-    /// One of the console's files.
-    File(HttpResponse),
+    /// An answer that is ready, such as one of the console's files.
+    Ready(HttpResponse),
     History(Box<HistoryRequest>),
     Connect(Handshake),
     /// Something that a gateway does, with the charge for its body if its caller has signed in.
@@ -112,6 +113,7 @@ pub(crate) struct Front {
     pub(crate) answers: Answers,
     historian: Historian,
     node_links: node_links::NodeLinks,
+    offered_modules: offered_modules::OfferedModules,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
 }
@@ -145,6 +147,7 @@ impl Front {
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
             historian: Historian::default(),
+            offered_modules: Default::default(),
             node_links: node_links::NodeLinks::new(settings.defences.trust.clone()),
         })
     }
@@ -301,7 +304,7 @@ impl Front {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
             Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
             Route::ArchiveEnd(world) => self.archive_end(world, &mut request, visit).await,
-            Route::File(response) => Ok(response),
+            Route::Ready(response) => Ok(response),
             Route::History(asked) => self.history(*asked, &request, visit).await,
             Route::Connect(handshake) => {
                 let (gateway, seat) =
@@ -325,7 +328,7 @@ impl Front {
             return archive_end::subject(request).map(Route::ArchiveEnd);
         }
         if let Some(response) = console::serve(request) {
-            return Ok(Route::File(response));
+            return Ok(Route::Ready(response));
         }
         if let Some(world) = Historian::subject(request) {
             let caller = self.authenticate(request, visit).await?;
@@ -364,7 +367,11 @@ impl Front {
                 }
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
-                let (world, kind) = routes::read(request, bearer.identity).await?;
+                let (world, mut kind) = routes::read(request, bearer.identity).await?;
+                if !self.find_module(request, &mut kind, &body)? {
+                    let lacking = offered_modules::LACKING.as_u16();
+                    return Ok(Route::Ready(respond_with_text(lacking, Bytes::new())));
+                }
                 body.grow(decoded_bytes(&kind))?;
                 (world, Some(token), kind, Some(body))
             }
@@ -377,6 +384,25 @@ impl Front {
             kind,
         });
         Ok(Route::Ask(asked, body))
+    }
+
+    /// Gives a publish the module that it has come without, and charges for that. Returns false if it is not here.
+    fn find_module(
+        &self,
+        request: &HttpRequest,
+        kind: &mut RequestKind,
+        body: &Body,
+    ) -> Result<bool, Error> {
+        let RequestKind::Publish(publication) = kind else {
+            return Ok(true);
+        };
+        let (sent, offered) = (publication.module.clone(), &self.offered_modules);
+        let Some(module) = offered.resolve(body.caller(), request.headers(), sent) else {
+            return Ok(false);
+        };
+        body.grow(module.len() - publication.module.len())?;
+        publication.module = module;
+        Ok(true)
     }
 
     /// Asks a gateway, and writes its answer.

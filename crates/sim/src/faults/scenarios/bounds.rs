@@ -157,7 +157,8 @@ impl Simulation {
         let live = self.checker.histories[1].model().modules.live.as_ref();
         let module_bytes = live.map_or(0, |it| it.len() as u64);
         let sent = |voter| self.meter.as_ref()?.get(&(node, voter));
-        (voters.into_iter().filter_map(sent)).any(|&(_, bytes)| bytes >= module_bytes)
+        (voters.into_iter().filter_map(sent))
+            .any(|&(_, bytes, named)| bytes >= module_bytes || named > 0)
     }
 
     pub(super) fn publication_of_the_live_module(&self) -> Publication {
