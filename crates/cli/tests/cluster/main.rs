@@ -58,6 +58,7 @@ mod outside;
 mod outside_losses;
 mod outside_tools;
 mod packages;
+mod passed_modules;
 mod patterns;
 #[cfg(debug_assertions)]
 mod poison;

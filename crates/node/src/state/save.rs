@@ -381,13 +381,16 @@ impl Saver {
     }
 
     /// Whether the log takes much memory beside the rows. The wait keeps a small, busy world from saving all the time.
+    /// A module is often what tips it, and until the switch a snapshot would hold both that and the old one.
     fn outweighs_rows(&mut self, progress: &Progress, context: &mut Context<'_>) -> bool {
         let wait = context.tuning().snapshot_replay * SMALL_LOG_REPLAYS;
         let from = *(self.small_log_at)
             .get_or_insert_with(|| context.now() + context.jitter(wait.max(MAX_RETRY_WAIT)));
         let least = context.tuning().snapshot_log_bytes / SMALL_LOG_DIVISOR;
         let grown = progress.effort.log_bytes - self.saved.unwrap_or_default().log_bytes;
-        grown >= least.max(progress.bytes / 4) && context.has_come(from)
+        grown >= least.max(progress.bytes / 4)
+            && progress.upgrade.is_none()
+            && context.has_come(from)
     }
 
     fn write(&self, (label, frozen): (Label, Frozen), context: &mut Context<'_>) -> Step {
@@ -396,5 +399,36 @@ impl Saver {
         let write =
             move || Writer::new(folder, label, frozen, previous.as_ref(), nonce, options).step();
         Step::Writing(context.spawn("write a snapshot", write), context.now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::upgrade::{Stage, Standing};
+    use reprise_types::{Position, wire};
+
+    use super::*;
+    use crate::fixture::with_context;
+
+    #[test]
+    fn a_module_that_outweighs_a_small_world_is_saved_only_after_the_switch() {
+        with_context(|context| {
+            let mut saver = Saver {
+                small_log_at: Some(context.now()),
+                ..Saver::default()
+            };
+            let (began, stage) = (Position(1), Stage::Compiling(Vec::new()));
+            // Only a world can make one.
+            let candidate = wire::decode(&[0; 4]).unwrap();
+            let mut progress = Progress {
+                upgrade: Some((Standing { began, stage }.into(), candidate)),
+                ..Progress::default()
+            };
+            progress.effort.log_bytes = context.tuning().snapshot_log_bytes / 2;
+
+            assert!(!saver.outweighs_rows(&progress, context));
+            progress.upgrade = None;
+            assert!(saver.outweighs_rows(&progress, context));
+        });
     }
 }

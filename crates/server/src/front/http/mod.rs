@@ -24,6 +24,7 @@ mod routes;
 mod seats;
 pub(crate) mod stream;
 mod upgrade;
+mod upgrade_turns;
 
 use std::convert::Infallible;
 use std::io;
@@ -38,7 +39,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_auth::{Bearer, Need};
-use reprise_node::{Config, Request, RequestKind};
+use reprise_node::{Config, Request, RequestKind, Until};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce, wire};
@@ -114,6 +115,7 @@ pub(crate) struct Front {
     historian: Historian,
     node_links: node_links::NodeLinks,
     offered_modules: offered_modules::OfferedModules,
+    upgrade_turns: upgrade_turns::UpgradeTurns,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
 }
@@ -148,6 +150,7 @@ impl Front {
             bodies: Arc::default(),
             historian: Historian::default(),
             offered_modules: Default::default(),
+            upgrade_turns: upgrade_turns::UpgradeTurns::new(limits::UPGRADE_TURN),
             node_links: node_links::NodeLinks::new(settings.defences.trust.clone()),
         })
     }
@@ -419,10 +422,21 @@ impl Front {
             visit,
         );
         let kept = (self.body_to_pass_on(request, &asked.kind)).map(|it| (it, body.clone()));
-        let answer = match body.filter(|it| it.is_large()) {
-            Some(body) => self.ask_with_large(body, asked).await?,
-            None if routes::is_export(request) => self.export(caller.0, asked).await?,
-            None => self.ask(asked).await?,
+        // A world that is new has no players, and a plan changes nothing.
+        let is_upgrade = matches!(&asked.kind, RequestKind::Publish(it) if it.until != Until::Planned)
+            && self.gauges.actors.is_listed(&asked.world);
+        let (identity, is_export) = (caller.0, routes::is_export(request));
+        let asking = async {
+            match body.filter(|it| it.is_large()) {
+                Some(body) => self.ask_with_large(body, asked).await,
+                None if is_export => self.export(identity, asked).await,
+                None => self.ask(asked).await,
+            }
+        };
+        let (turns, closing) = (&self.upgrade_turns, self.closing.cancelled());
+        let answer = match is_upgrade {
+            true => turns.run(identity, closing, asking).await?,
+            false => asking.await?,
         };
         let hold = |text| self.answers.hold(caller, text, ErrorCode::Unknown);
         // A call has run by now, so its caller must not be told that it did not.
