@@ -24,6 +24,7 @@ mod settings;
 mod start;
 mod storage;
 
+pub use self::front::http::MODULE_HASH_HEADER;
 pub use front::address_limiter::AddressLimits;
 pub use front::http::{ArchiveEnd, HISTORIAN_ARGUMENT, make_page_for_parent};
 pub use front::issuer::{ExpectedClaims, Issuers, JwtIssuer, KeySource, WorldsClaim};

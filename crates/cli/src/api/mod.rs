@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
 use reprise_node::dated_key;
+use reprise_server::MODULE_HASH_HEADER;
 use reprise_types::{Error, ErrorCode, Timestamp, WorldNonce};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -97,6 +98,8 @@ pub(crate) struct Request {
     /// What follows `/v1/`, or the world's name if it is sent to a [`Target`].
     path: String,
     body: Vec<u8>,
+    /// That of the module in the body, if it is to be tried in the module's place.
+    module_hash: Option<blake3::Hash>,
     key: Option<String>,
     nonce: Option<WorldNonce>,
     /// Whether an answer that gives no nonce is taken only if no other node gives one.
@@ -126,6 +129,7 @@ impl Request {
             method: Method::POST,
             path: path.into(),
             body: body.into(),
+            module_hash: None,
             key: None,
             nonce: None,
             seeks_nonce: false,
@@ -180,6 +184,11 @@ impl Request {
     /// Its body may be a module, which the node must compile before it answers.
     pub(crate) fn with_time_to_compile(mut self) -> Self {
         self.timeout += reprise_types::limits::time_to_compile(self.body.len());
+        self
+    }
+
+    pub(crate) fn or_by_hash(mut self, module_hash: Option<blake3::Hash>) -> Self {
+        self.module_hash = module_hash;
         self
     }
 
@@ -581,6 +590,24 @@ impl Cluster {
         request: &Request,
         is_lost: impl Fn() -> bool,
     ) -> Result<Value, Refusal> {
+        if request.module_hash.is_some() {
+            match self.attempt_in_form(url, uri, (request, request.module_hash), &is_lost) {
+                // The node lacks the module, or is of an earlier release and has found none. Neither has done anything.
+                Err(refusal) if refusal.is_malformed() || refusal.is(ErrorCode::BadModule) => {}
+                answer => return answer,
+            }
+        }
+        self.attempt_in_form(url, uri, (request, None), is_lost)
+    }
+
+    /// With a hash, it goes without its body.
+    fn attempt_in_form(
+        &self,
+        url: &str,
+        uri: &str,
+        (request, hash): (&Request, Option<blake3::Hash>),
+        is_lost: impl Fn() -> bool,
+    ) -> Result<Value, Refusal> {
         let mut builder = http::Request::builder()
             .method(request.method.clone())
             .uri(uri);
@@ -601,12 +628,16 @@ impl Cluster {
         if let Some(nonce) = request.nonce {
             builder = builder.header(WorldNonce::HEADER, nonce.to_string());
         }
+        let mut body = &request.body[..];
+        if let Some(hash) = hash {
+            (builder, body) = (builder.header(MODULE_HASH_HEADER, hash.to_string()), &[]);
+        }
         // A kept connection may be closed just as it is used, which leaves the outcome unknown.
         let connections = self.connections.as_ref().filter(|_| request.is_repeatable);
         exchange(
             url,
             (self.authority.as_deref(), connections),
-            (builder, &request.body),
+            (builder, body),
             request.timeout,
             is_lost,
         )

@@ -144,6 +144,7 @@ impl Dev {
         output: Output,
     ) -> Result<BTreeMap<String, u64>> {
         let release = Release {
+            hash: None,
             module,
             ceiling_us: None,
             allow_unused: self.allow_unused.clone(),

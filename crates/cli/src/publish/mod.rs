@@ -72,14 +72,16 @@ pub(crate) struct Publish {
 
 impl Publish {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        let module = read_module(&self.path, output)?;
+        let targets = self.worlds.targets()?;
         let release = Release {
-            module: read_module(&self.path, output)?,
+            hash: (targets.len() > 1).then(|| blake3::hash(&module)),
+            module,
             ceiling_us: self.ceiling_us,
             allow_unused: self.allow_unused.clone(),
             reuse: self.reuse.clone(),
             may_destroy: self.destroy,
         };
-        let targets = self.worlds.targets()?;
 
         // Every plan is seen and agreed to before any world is touched.
         let plans = self.plan_each(targets, &release, output)?;

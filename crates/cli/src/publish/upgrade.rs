@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A module, on its way to some worlds.
 pub(crate) struct Release {
     pub(crate) module: Vec<u8>,
+    /// The module's, if it goes to many worlds. A node that has had it is then sent only this.
+    pub(crate) hash: Option<blake3::Hash>,
     pub(crate) ceiling_us: Option<u32>,
     /// The migration functions and former names that may have no effect.
     pub(crate) allow_unused: Vec<String>,
@@ -35,7 +37,8 @@ impl Release {
                 path += &format!("&{parameter}={}", names.join(","));
             }
         }
-        Request::post(path, self.module.clone()).with_time_to_compile()
+        let request = Request::post(path, self.module.clone()).with_time_to_compile();
+        request.or_by_hash(self.hash)
     }
 
     /// Returns the position from which the module is live. The world is told what this plan

@@ -1,17 +1,50 @@
-//! A publish goes between nodes without its module, once the voter has had that from the same caller.
+//! A publish goes without its module, once the node that takes it has had that from the same caller.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_builder::bundled_module;
 
-use crate::rig::{Stage, final_answer, read_status, send_raw};
+use crate::rig::{NarrowLink, Stage, final_answer, json_lines, read_status, send_raw};
 
 const WORLD: &str = "mischief";
+
+/// A custom section makes it another module with the same rules.
+fn newer_module() -> Vec<u8> {
+    [&bundled_module(WORLD).unwrap()[..], b"\x00\x03\x02v2"].concat()
+}
+
+#[test]
+fn a_rollout_uploads_its_module_once() {
+    let worlds = ["w1", "w2", "w3", "w4", "w5", "w6"];
+    let (stage, newer) = (Stage::start_alone(WORLD, &worlds, &[]), newer_module());
+    let file = tempfile::NamedTempFile::with_suffix(".wasm").unwrap();
+    std::fs::write(&file, &newer).unwrap();
+    let (carried, link) = (
+        Arc::new(AtomicUsize::new(0)),
+        NarrowLink {
+            bytes_per_second: 100 << 20,
+            is_deep: true,
+        },
+    );
+    let counted = carried.clone();
+    let tap = move |bytes: &[u8]| _ = counted.fetch_add(bytes.len(), Relaxed);
+
+    let mut publish = stage.command();
+    publish.env("REPRISE_URL", link.tapped(&stage.urls[0], tap));
+    let flags = ["--world", "w*", "--stages", "6"];
+    let published = json_lines(publish.arg("publish").arg(file.path()).args(flags));
+
+    assert_eq!(published.len(), worlds.len());
+    assert_eq!(carried.load(Relaxed) / newer.len(), 1);
+}
 
 #[test]
 fn a_node_with_no_copy_passes_on_a_publish_whether_or_not_the_voter_holds_its_module() {
     let stage = Stage::fleet(4, &[WORLD], &[], 60_000);
     let voters = stage.voters(WORLD);
     let stranger = (0..4).find(|it| !voters.contains(it)).unwrap();
-    let newer = [&bundled_module(WORLD).unwrap()[..], b"\x00\x03\x02v2"].concat();
+    let newer = newer_module();
     let holders = || {
         let request = format!(
             "POST /v1/worlds/{WORLD}/publish?until=planned HTTP/1.1\r\nhost: node\r\n\

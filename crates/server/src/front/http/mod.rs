@@ -57,6 +57,7 @@ pub use self::archive_end::ArchiveEnd;
 use self::bodies::{Bodies, Body};
 pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::console::{Historian, HistoryRequest};
+pub use self::offered_modules::MODULE_HASH_HEADER;
 use self::places::Place;
 pub(crate) use self::places::Places;
 use self::probes::Probe;

@@ -1,4 +1,4 @@
-//! Passing a publish on without its module, to a node that the same caller has lately sent that.
+//! A publish without its module, from `reprise publish` or another node, to a node that the caller has lately sent that.
 //!
 //! A node keeps a module for its caller alone, so knowing the hash of another's gains nothing.
 
@@ -12,7 +12,7 @@ use super::node_links::PassedBody;
 use crate::limits::{MAX_OFFERED_MODULE_BYTES, MAX_OFFERED_MODULES, SMALL_BODY_BYTES};
 
 /// The hash of the module that an empty body stands for.
-const MODULE: &str = "reprise-module";
+pub const MODULE_HASH_HEADER: &str = "reprise-module";
 /// The answer of a node that lacks it, and has done nothing.
 pub(super) const LACKING: StatusCode = StatusCode::PRECONDITION_FAILED;
 
@@ -30,7 +30,7 @@ impl OfferedModules {
         headers: &HeaderMap,
         body: Bytes,
     ) -> Option<Bytes> {
-        let Some(named) = headers.get(MODULE).filter(|_| body.is_empty()) else {
+        let Some(named) = headers.get(MODULE_HASH_HEADER).filter(|_| body.is_empty()) else {
             if is_worth_naming(&body) {
                 self.keep((caller, blake3::hash(&body)), body.clone());
             }
@@ -61,7 +61,7 @@ pub(super) fn by_hash(head: &Parts, module: &[u8]) -> Option<Request<PassedBody>
     let mut head = head.clone();
     head.headers.remove(TRANSFER_ENCODING);
     head.headers.insert(CONTENT_LENGTH, 0.into());
-    head.headers.insert(MODULE, hash.parse().ok()?);
+    head.headers.insert(MODULE_HASH_HEADER, hash.parse().ok()?);
     Some(Request::from_parts(
         head,
         PassedBody::Left(Default::default()),
