@@ -66,5 +66,4 @@ fn a_node_with_no_copy_passes_on_a_publish_whether_or_not_the_voter_holds_its_mo
     }
 
     assert!(holders() > 0);
-    stage.settle();
 }
