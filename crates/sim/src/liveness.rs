@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{NodeId, Position, Timestamp, WorldId};
+use reprise_types::{Moment, NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::clients::Caller;
@@ -54,6 +54,7 @@ impl Simulation {
         };
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
+        let since = self.unsampled_until().map_or(since, |it| it.max(since));
         require!(
             promise,
             self.now() < (since + RECOVERY_BOUND).max(calm + bound),
@@ -208,6 +209,19 @@ impl Simulation {
     fn has_caught_up(&self, node: NodeId, world: WorldId, finish: Position) -> bool {
         let reached = self.position_at(node, world);
         reached >= Some(finish) && self.checker.ledger.has_caught_up(node, world)
+    }
+
+    /// A view that is behind is owed no sample until its player may read again.
+    fn unsampled_until(&self) -> Option<Moment> {
+        let finish_line = self.finish_line.as_ref()?;
+        let waits = self.players.iter().filter_map(|player| {
+            let until = player
+                .unsampled_until()
+                .filter(|&it| it > self.storm.ends)?;
+            let history = &self.checker.histories[player.realm];
+            (!player.has_seen(finish_line[player.realm], history)).then_some(until)
+        });
+        waits.max()
     }
 
     fn owed_to_views(&self, finish_line: &[Position]) -> Option<String> {

@@ -1,10 +1,11 @@
 //! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::{ConnectionId, Tuning};
-use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe};
+use reprise_types::{Bytes, ErrorCode, Identity, Moment, NodeId, Position, SessionId, probe};
 
 use super::SocketEvent;
 use super::client::Client;
@@ -29,6 +30,8 @@ pub(crate) struct Player {
     past: Vec<SessionCalls>,
     pub(crate) paused_until: Moment,
     away_until: Moment,
+    /// When they were last told that they may read again.
+    reads_again_at: Moment,
     /// The game has turned them away since the storm, which is an answer too.
     pub(super) is_banned: bool,
     alarm: Option<Moment>,
@@ -57,6 +60,7 @@ impl Player {
             past: Vec::new(),
             paused_until: Moment(0),
             away_until: Moment(0),
+            reads_again_at: Moment(0),
             is_banned: false,
             alarm: None,
             sequel_line: None,
@@ -85,6 +89,12 @@ impl Player {
     /// Whether the player's view has had everything up to `position`.
     pub(crate) fn has_seen(&self, position: Position, history: &History) -> bool {
         (self.client.as_ref()).is_none_or(|it| it.view.has_had(position, &it.core, history))
+    }
+
+    /// Until when their samples need not be taken, because they have been reading too much.
+    pub(crate) fn unsampled_until(&self) -> Option<Moment> {
+        let mut results = self.client.as_ref()?.core.cache().results();
+        (results.any(|it| it.sampled_at().is_some())).then_some(self.reads_again_at)
     }
 
     /// The session that the player's running client was last welcomed to.
@@ -242,6 +252,9 @@ impl Simulation {
             }
             Output::Event(news) => {
                 self.trace.detail(now, || format!("player {id}: {news:?}"));
+                if let Some(wait) = wait_for_reads(&news) {
+                    player.reads_again_at = now + wait;
+                }
                 let history = &self.checker.histories[player.realm];
                 // Under a cut-down limit, a game's timers alone can keep an ordinary view beyond it.
                 if is_calm
@@ -335,4 +348,15 @@ impl Simulation {
         (player.paused_until < now).then(|| player.paused_until = until)?;
         Blow::lasting([], format!("player {id} stops reading"))
     }
+}
+
+/// How long a player is told to wait, if this refuses a read of theirs for their limit.
+fn wait_for_reads(news: &News) -> Option<Duration> {
+    let error = match news {
+        News::ViewChanged { result, .. } => result.as_ref().err()?,
+        News::Rows { result, .. } => result.as_ref().err()?,
+        _ => return None,
+    };
+    let wait_ms = (error.retry_after_ms).filter(|_| error.code == ErrorCode::Throttled)?;
+    Some(Duration::from_millis(wait_ms.into()))
 }
