@@ -12,6 +12,7 @@ mod failed_timers;
 mod forwarding;
 mod matches;
 mod node_links;
+mod offered_modules;
 mod options;
 mod outside;
 mod places;
@@ -23,6 +24,7 @@ mod routes;
 mod seats;
 pub(crate) mod stream;
 mod upgrade;
+mod upgrade_turns;
 
 use std::convert::Infallible;
 use std::io;
@@ -37,7 +39,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_auth::{Bearer, Need};
-use reprise_node::{Config, Request, RequestKind};
+use reprise_node::{Config, Request, RequestKind, Until};
 use reprise_types::json::{write_result, write_rows};
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity, WorldNonce, wire};
@@ -55,6 +57,7 @@ pub use self::archive_end::ArchiveEnd;
 use self::bodies::{Bodies, Body};
 pub use self::console::{HISTORIAN_ARGUMENT, make_page_for_parent};
 use self::console::{Historian, HistoryRequest};
+pub use self::offered_modules::MODULE_HASH_HEADER;
 use self::places::Place;
 pub(crate) use self::places::Places;
 use self::probes::Probe;
@@ -82,8 +85,8 @@ enum Route {
     ReaderTokens(Option<String>),
     /// A world's name and nonce.
     ArchiveEnd((String, u64)),
-    /// One of the console's files.
-    File(HttpResponse),
+    /// An answer that is ready, such as one of the console's files.
+    Ready(HttpResponse),
     History(Box<HistoryRequest>),
     Connect(Handshake),
     /// Something that a gateway does, with the charge for its body if its caller has signed in.
@@ -112,6 +115,8 @@ pub(crate) struct Front {
     pub(crate) answers: Answers,
     historian: Historian,
     node_links: node_links::NodeLinks,
+    offered_modules: offered_modules::OfferedModules,
+    upgrade_turns: upgrade_turns::UpgradeTurns,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
 }
@@ -145,6 +150,8 @@ impl Front {
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
             historian: Historian::default(),
+            offered_modules: Default::default(),
+            upgrade_turns: upgrade_turns::UpgradeTurns::new(limits::UPGRADE_TURN),
             node_links: node_links::NodeLinks::new(settings.defences.trust.clone()),
         })
     }
@@ -301,7 +308,7 @@ impl Front {
             Route::Probe(probe) => self.probe(probe, &mut request, visit).await,
             Route::ReaderTokens(url) => self.reader_tokens(url, &mut request, visit).await,
             Route::ArchiveEnd(world) => self.archive_end(world, &mut request, visit).await,
-            Route::File(response) => Ok(response),
+            Route::Ready(response) => Ok(response),
             Route::History(asked) => self.history(*asked, &request, visit).await,
             Route::Connect(handshake) => {
                 let (gateway, seat) =
@@ -325,7 +332,7 @@ impl Front {
             return archive_end::subject(request).map(Route::ArchiveEnd);
         }
         if let Some(response) = console::serve(request) {
-            return Ok(Route::File(response));
+            return Ok(Route::Ready(response));
         }
         if let Some(world) = Historian::subject(request) {
             let caller = self.authenticate(request, visit).await?;
@@ -364,7 +371,11 @@ impl Front {
                 }
                 let body = self.bodies.begin(bearer.identity);
                 request.extensions_mut().insert(body.clone());
-                let (world, kind) = routes::read(request, bearer.identity).await?;
+                let (world, mut kind) = routes::read(request, bearer.identity).await?;
+                if !self.find_module(request, &mut kind, &body)? {
+                    let lacking = offered_modules::LACKING.as_u16();
+                    return Ok(Route::Ready(respond_with_text(lacking, Bytes::new())));
+                }
                 body.grow(decoded_bytes(&kind))?;
                 (world, Some(token), kind, Some(body))
             }
@@ -377,6 +388,25 @@ impl Front {
             kind,
         });
         Ok(Route::Ask(asked, body))
+    }
+
+    /// Gives a publish the module that it has come without, and charges for that. Returns false if it is not here.
+    fn find_module(
+        &self,
+        request: &HttpRequest,
+        kind: &mut RequestKind,
+        body: &Body,
+    ) -> Result<bool, Error> {
+        let RequestKind::Publish(publication) = kind else {
+            return Ok(true);
+        };
+        let (sent, offered) = (publication.module.clone(), &self.offered_modules);
+        let Some(module) = offered.resolve(body.caller(), request.headers(), sent) else {
+            return Ok(false);
+        };
+        body.grow(module.len() - publication.module.len())?;
+        publication.module = module;
+        Ok(true)
     }
 
     /// Asks a gateway, and writes its answer.
@@ -393,10 +423,21 @@ impl Front {
             visit,
         );
         let kept = (self.body_to_pass_on(request, &asked.kind)).map(|it| (it, body.clone()));
-        let answer = match body.filter(|it| it.is_large()) {
-            Some(body) => self.ask_with_large(body, asked).await?,
-            None if routes::is_export(request) => self.export(caller.0, asked).await?,
-            None => self.ask(asked).await?,
+        // A world that is new has no players, and a plan changes nothing.
+        let is_upgrade = matches!(&asked.kind, RequestKind::Publish(it) if it.until != Until::Planned)
+            && self.gauges.actors.is_listed(&asked.world);
+        let (identity, is_export) = (caller.0, routes::is_export(request));
+        let asking = async {
+            match body.filter(|it| it.is_large()) {
+                Some(body) => self.ask_with_large(body, asked).await,
+                None if is_export => self.export(identity, asked).await,
+                None => self.ask(asked).await,
+            }
+        };
+        let (turns, closing) = (&self.upgrade_turns, self.closing.cancelled());
+        let answer = match is_upgrade {
+            true => turns.run(identity, closing, asking).await?,
+            false => asking.await?,
         };
         let hold = |text| self.answers.hold(caller, text, ErrorCode::Unknown);
         // A call has run by now, so its caller must not be told that it did not.
