@@ -94,9 +94,12 @@ impl Group {
         self.election.epoch = self.epoch();
     }
 
-    /// Some of a node's messages have been lost. One of them may have said that it no longer leads.
-    /// Returns whether that matters here.
+    /// Some of a node's messages have been lost. One of them may have said that it no longer leads, or held its last
+    /// entries or acknowledgement. Returns whether that matters here.
     pub fn on_messages_lost(&mut self, node: NodeId, now: Moment) -> bool {
+        if self.is_primary() {
+            return self.on_acknowledgements_lost(node, now);
+        }
         let is_primary = self.primary() == Some(node);
         if is_primary {
             self.election.hello_at.get_or_insert(now);

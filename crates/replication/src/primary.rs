@@ -22,7 +22,8 @@ use crate::{Group, Host};
 
 /// The messages of entries that may be on their way to a copy that is far behind.
 const CATCH_UP_MESSAGES: usize = 4;
-/// A [quiet](Group::set_quiet) primary tells of a commit after this many of `Settings::retry`.
+/// A primary that cruises waits this many of `Settings::retry` before a first heartbeat. So does a [quiet](Group::set_quiet)
+/// one that has only a commit to tell of.
 pub(crate) const QUIET_RETRIES: u32 = 6;
 
 /// What the primary knows in one epoch.
@@ -228,8 +229,10 @@ impl Group {
             true => self.heartbeat_wait(host),
             false => retry,
         };
-        let is_patient = self.leadership.is_quiet || self.express.is_cruising;
-        if !is_patient || self.progress(host).any(|(_, it)| it.matched < last) {
+        let lacks_entries = || self.progress(host).any(|(_, it)| it.matched < last);
+        if self.express.is_cruising {
+            // The express path has just timed it.
+        } else if !self.leadership.is_quiet || lacks_entries() {
             due = due.min(host.now() + wait);
         } else if std::mem::replace(&mut self.leadership.settled, last) != last {
             due = host.now() + retry * QUIET_RETRIES;

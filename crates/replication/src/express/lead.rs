@@ -2,9 +2,9 @@
 
 use raft::ProgressState;
 use raft::eraftpb::{self, EntryType};
-use reprise_types::LogIndex;
 use reprise_types::membership::{MAX_SEATS, VoterId};
 use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, Moment, NodeId};
 use reprise_wal::Entry;
 
 use super::Logged;
@@ -137,8 +137,21 @@ impl Group {
         !others.is_empty()
     }
 
-    /// A heartbeat makes up for a last item that is lost. One is due if a voter has let `Settings::retry` pass without
-    /// acknowledging an entry. No one acknowledges a commit, so one also follows a while after the last entry.
+    /// Some of a node's messages have been lost. Returns whether an acknowledgement may be among them, which a
+    /// heartbeat then asks for again.
+    pub(crate) fn on_acknowledgements_lost(&mut self, node: NodeId, now: Moment) -> bool {
+        let last = self.last_index();
+        let flushed = self.life_of(node).and_then(|it| self.flushed_by(it));
+        let is_awaited = self.express.is_cruising && flushed.is_some_and(|it| it < last);
+        if is_awaited {
+            (self.express.awaited, self.leadership.heartbeat_at) = (last, Some(now));
+        }
+        is_awaited
+    }
+
+    /// A heartbeat makes up for a last item that is lost. A voter that is late is nearly always only busy, and a link
+    /// [tells](Group::on_messages_lost) of what it loses. So one is due only if a voter has long left an entry
+    /// unacknowledged. No one acknowledges a commit, so one also follows as long after the last entry.
     fn is_heartbeat_due(&mut self, streams: Streams, host: &mut impl Host) -> bool {
         let (lives, last) = (streams.into_iter().flatten(), self.last_index());
         let least = lives.clone().filter_map(|it| self.flushed_by(it)).min();
@@ -147,16 +160,17 @@ impl Group {
         let is_commit_known =
             (lives.filter_map(|it| prs.get(it.id()))).all(|it| it.committed_index >= self.commit.0);
 
-        let (leadership, retry) = (&mut self.leadership, self.settings.retry);
+        let leadership = &mut self.leadership;
+        let due = Some(host.now() + self.settings.retry * QUIET_RETRIES);
         if least < last {
             if least >= self.express.awaited || leadership.heartbeat_at.is_none() {
-                (self.express.awaited, leadership.heartbeat_at) = (last, Some(host.now() + retry));
+                (self.express.awaited, leadership.heartbeat_at) = (last, due);
             }
         } else if is_commit_known {
             leadership.heartbeat_at = None;
         } else if leadership.settled != last.0 || leadership.heartbeat_at.is_none() {
             (leadership.settled, self.express.awaited) = (last.0, last);
-            leadership.heartbeat_at = Some(host.now() + retry * QUIET_RETRIES);
+            leadership.heartbeat_at = due;
         }
         (leadership.heartbeat_at).is_some_and(|due| host.has_come(due))
     }

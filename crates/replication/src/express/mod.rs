@@ -80,6 +80,11 @@ impl Group {
         self.express.is_raft_due = true;
     }
 
+    /// Whether it cruises, and as the primary sends items to every copy within reach.
+    pub fn is_cruising(&self) -> bool {
+        self.may_cruise() && (self.express.is_cruising || !self.is_primary())
+    }
+
     /// A row that can act for it as it is now, if it cruises. The row is void once the group has been changed.
     pub fn row(&self) -> Option<Row> {
         let raft = &self.raft.raft;

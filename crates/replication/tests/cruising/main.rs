@@ -11,6 +11,7 @@ mod cluster;
 mod commits;
 #[path = "../scenarios/elections.rs"]
 mod elections;
+mod heartbeats;
 #[path = "../scenarios/logs.rs"]
 mod logs;
 #[path = "../scenarios/machine.rs"]

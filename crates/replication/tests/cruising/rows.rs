@@ -6,7 +6,7 @@ use reprise_types::membership::VoterId;
 use crate::cluster::{Cluster, node};
 
 /// With `a` as the primary, and an entry committed by items.
-fn cruising(names: &str) -> Cluster {
+pub(crate) fn cruising(names: &str) -> Cluster {
     let mut cluster = Cluster::founded_by("abc");
     cluster.connect(names);
     cluster.commit("wood");

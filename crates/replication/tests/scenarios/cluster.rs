@@ -25,7 +25,7 @@ pub(crate) struct Cluster {
     sides: Vec<String>,
     /// Pairs whose messages are lost, from the first to the second, though their link is up.
     pub lossy: BTreeSet<(char, char)>,
-    undelivered: Vec<(char, NodeId, Message)>,
+    pub undelivered: Vec<(char, NodeId, Message)>,
     /// The machine and process that each machine last met under each name.
     met: BTreeMap<(char, NodeId), u64>,
     processes: BTreeMap<char, u64>,
