@@ -146,6 +146,10 @@ impl LogSender {
         self.settled
     }
 
+    pub(super) fn is_between_rounds(&self) -> bool {
+        matches!(self.round, Round::Idle)
+    }
+
     /// The next round is to be thorough, and will come even if there is nothing to send.
     pub(super) fn want_survey(&mut self) {
         self.rounds_to_survey = 0;

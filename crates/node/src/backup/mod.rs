@@ -135,6 +135,11 @@ impl Archiver {
         is_news
     }
 
+    /// Whether the wait for its next round would begin only when it is shown more of the log.
+    pub(crate) fn awaits_entries(&self) -> bool {
+        self.is_on_duty && self.log.is_between_rounds()
+    }
+
     /// Has it make sure of the archive again, however idle the world is.
     pub(crate) fn doubt(&mut self) {
         self.log.doubt();

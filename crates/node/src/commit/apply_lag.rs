@@ -112,14 +112,22 @@ impl ApplyLag {
     }
 }
 
-/// Whether the executor's lag calls for a response.
+/// Whether the executor's lag calls for the mildest response. If not, the copy gets a turn when it would.
+pub(crate) fn has_fallen_behind(delivery: &Delivery, context: &mut Context<'_>) -> bool {
+    let limit = context.tuning().lag_for(Response::SeekReliefForExecutor);
+    (delivery.behind_since()).is_some_and(|since| context.has_come(since + limit))
+}
+
+/// Whether it calls for this one. Each turn watches for the mildest, so until then this asks for no review.
 pub(crate) fn is_behind(
     delivery: &Delivery,
     response: Response,
     context: &mut Context<'_>,
 ) -> bool {
-    let limit = context.tuning().lag_for(response);
-    (delivery.behind_since()).is_some_and(|since| context.has_come(since + limit))
+    let (tuning, now) = (context.tuning(), context.now());
+    let [mildest, limit] = [Response::SeekReliefForExecutor, response].map(|it| tuning.lag_for(it));
+    (delivery.behind_since())
+        .is_some_and(|since| now >= since + mildest && context.has_come(since + limit))
 }
 
 #[cfg(test)]

@@ -143,6 +143,10 @@ impl InFlightInputs {
         self.batch = Some(last.map_or(forwarded, Whereabouts::Within));
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.inputs.is_empty() && self.batch.is_none() && self.traces.is_empty()
+    }
+
     pub(crate) fn has_batch(&self) -> bool {
         self.batch.is_some()
     }

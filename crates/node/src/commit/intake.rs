@@ -80,6 +80,15 @@ impl Intake {
         self.inputs.is_empty() && self.checks.is_empty()
     }
 
+    /// Whether nothing here would go further because an entry has run.
+    pub(crate) fn awaits_no_entry(&self) -> bool {
+        self.inputs.is_empty()
+            && self.unchecked.is_empty()
+            && self.deferred.is_empty()
+            && self.in_flight.is_empty()
+            && (self.scheduling.as_ref()).is_none_or(|it| it.scheduler.is_empty())
+    }
+
     pub(crate) fn on_executed(&mut self, progress: &Progress, context: &Context<'_>) {
         if let Some(scheduling) = &mut self.scheduling {
             scheduling.on_executed(progress, context.now());

@@ -1,6 +1,7 @@
 //! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
 //! upgrades and hash checks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::Progress;
@@ -88,6 +89,32 @@ impl SystemInputs {
         if delivery.is_running() && group.primary().is_some() {
             (self.ticker).age_receipts(takes_calls, delivery.progress(), group, context);
         }
+    }
+
+    /// Whether nothing is to be logged, or timed afresh, for what the executor has done between two reports.
+    pub(crate) fn can_wait(&self, group: &Group, progress: &Progress, earlier: &Progress) -> bool {
+        let timers = |it: &Progress| (it.next_timer, it.next_background, it.timer_slack);
+        let checks = &progress.checks;
+        // A change that no round covers has already set the alarm for the next.
+        let can_primary_wait = || {
+            checks.checked < Some(earlier.position)
+                && earlier.index >= self.logged.1
+                && self.ticks.as_ref().is_some_and(Ticks::have_all_run)
+                && timers(progress) == timers(earlier)
+                && Arc::ptr_eq(&progress.outside, &earlier.outside)
+                && !checks.is_invalidation_owed
+        };
+        checks.checked.is_some()
+            && (checks.checked, progress.next_expiry)
+                == (earlier.checks.checked, earlier.next_expiry)
+            && (checks.owed.as_ref()).is_none_or(|it| it.round == self.attested.0)
+            && checks.urgent.is_empty()
+            && (!group.is_primary() || can_primary_wait())
+    }
+
+    /// Sets the world's clock by a report that is followed by no turn.
+    pub(crate) fn follow(&mut self, group: &Group, progress: &Progress, context: &mut Context<'_>) {
+        self.ticker.follow(progress, group, context);
     }
 
     pub(crate) fn on_executed(&mut self, progress: &Progress, now: Moment) {

@@ -81,6 +81,10 @@ impl Ticks {
         }
     }
 
+    pub(crate) fn have_all_run(&self) -> bool {
+        self.ordinary.logged.is_empty() && self.background.logged.is_empty()
+    }
+
     /// A laggard gains only by the time that the world leaves unused. But ordinary timers are part of the game, which
     /// one slow voter must not slow.
     pub(crate) fn set_behind(&mut self, is_behind: bool, has_laggard: bool, now: Moment) {

@@ -53,10 +53,14 @@ impl WorldCopy {
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
+                self.turns.want_inputs_moved(context.now());
                 self.intake.in_flight.on_question(from, question)
             }
             Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, context),
-            Message::Traced(trace) => self.intake.in_flight.on_answer(trace),
+            Message::Traced(trace) => {
+                self.turns.want_inputs_moved(context.now());
+                self.intake.in_flight.on_answer(trace)
+            }
             Message::Volunteer { order, serves } => {
                 self.moves.on_offer(from, order, serves, context)
             }

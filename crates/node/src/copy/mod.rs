@@ -16,6 +16,7 @@ mod messages;
 pub(crate) mod moves;
 mod pacing;
 mod phase;
+mod progress;
 mod rebuild;
 pub(crate) mod removed_copies;
 pub(crate) mod scale;
@@ -184,8 +185,8 @@ impl WorldCopy {
         self.service.is_serving()
     }
 
-    pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) {
-        self.turns.want_inputs_moved(context.now());
+    /// Returns whether the copy needs a turn.
+    pub(crate) fn on_local(&mut self, message: ToReplicator, context: &mut Context<'_>) -> bool {
         if let ToReplicator::Sync(_) | ToReplicator::Propose(_) | ToReplicator::Trace(..) = message
         {
             match message {
@@ -208,17 +209,17 @@ impl WorldCopy {
             ToReplicator::Use => self.matches.on_request(),
             ToReplicator::Awaited(wait) => self.matches.on_waiting_player(wait, context),
             ToReplicator::Slow => self.spread.on_slow_gateway(),
-            ToReplicator::StandingWait(wait) => self.system_inputs.on_standing_wait(
-                wait,
-                self.group.primary(),
-                &mut self.intake,
-                context,
-            ),
+            ToReplicator::StandingWait(wait) => {
+                let primary = self.group.primary();
+                (self.system_inputs).on_standing_wait(wait, primary, &mut self.intake, context);
+                // It only slows what comes later.
+                return false;
+            }
             ToReplicator::Failover => self.group.transfer(None, context),
             ToReplicator::Executed(progress) => {
-                self.intake.on_executed(&progress, context);
-                self.system_inputs.on_executed(&progress, context.now());
-                self.delivery.on_executed(*progress);
+                if !self.on_executed(progress, context) {
+                    return false;
+                }
             }
             ToReplicator::Faulted(generation, fault) if self.delivery.is_current(generation) => {
                 self.state_manager
@@ -241,6 +242,8 @@ impl WorldCopy {
             | ToReplicator::Init { .. } => {}
             ToReplicator::Wake => self.courier.on_wake(),
         }
+        self.turns.want_inputs_moved(context.now());
+        true
     }
 
     /// Our own code panicked over this world's state, so the state is not to be trusted.

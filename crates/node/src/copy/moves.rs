@@ -54,6 +54,11 @@ impl Moves {
             .unwrap_or_default()
     }
 
+    /// Whether the directory's last order has been carried out.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.placement.as_ref().is_some_and(Placement::is_settled)
+    }
+
     /// Whether an order that has yet to be carried out gives this node a seat.
     pub(crate) fn is_arriving(&self, node: NodeId) -> bool {
         let unsettled = self.placement.as_ref().filter(|it| !it.is_settled());

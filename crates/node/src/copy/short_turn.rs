@@ -2,7 +2,8 @@
 //!
 //! After such a *routine* event, a copy that is steady takes a short turn, which only moves inputs into the
 //! log and committed entries to the executor. A full turn, the *review*, follows a little later, and serves for
-//! all the short turns before it. It follows at once if the copy's [`Phase`] has changed.
+//! all the short turns before it. It follows at once if the copy's [`Phase`] has changed, or its executor has fallen
+//! behind. On a node that is batching it follows much later if the world has only been [played](super::progress).
 //!
 //! A turn that only follows a commit brings no input, and is shorter still. While the copy [cruises](super::express),
 //! appends, acknowledgements and flushes need no turn.
@@ -14,6 +15,7 @@ use reprise_types::{LogIndex, Moment};
 
 use super::WorldCopy;
 use super::phase::Phase;
+use crate::commit::apply_lag::has_fallen_behind;
 use crate::host::activity::LastCount;
 use crate::host::context::Context;
 use crate::host::requests::HostRequest;
@@ -21,6 +23,8 @@ use crate::host::requests::HostRequest;
 /// How long a review may follow a short turn by, and how long while the node is batching.
 const REVIEW_DELAY: Duration = Duration::from_millis(5);
 const BATCHING_REVIEW_DELAY: Duration = Duration::from_millis(100);
+/// The same if it will find nothing new, in `Tuning::check_interval`s.
+const CALM_REVIEW_INTERVALS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -29,6 +33,10 @@ pub(super) struct Turns {
     /// Whether the next turn must be a review, whatever the phase.
     is_review_wanted: bool,
     review_at: Option<Moment>,
+    /// Whether the last review found nothing that the next must soon look at again, and no news has come since.
+    is_calm: bool,
+    /// Whether it found the executor behind, and so has set the alarms for that.
+    was_behind: bool,
     /// When the parts that move inputs next need a turn.
     inputs_due_at: Option<Moment>,
     /// When the node's activity last counted this world.
@@ -52,6 +60,16 @@ impl Turns {
     /// Makes the next turn a full one.
     pub(super) fn want_review(&mut self) {
         self.is_review_wanted = true;
+    }
+
+    /// Has the next turn be followed by a review without the longest delay.
+    pub(super) fn want_review_soon(&mut self) {
+        self.is_calm = false;
+    }
+
+    /// As of the last review.
+    fn was_steady(&self) -> bool {
+        matches!(self.phase, Some(Phase::Steady(_))) && !self.is_review_wanted
     }
 
     fn on_review(&mut self, phase: Phase, alarm: Option<Moment>) {
@@ -81,6 +99,8 @@ impl WorldCopy {
             let phase = self.phase(context);
             self.turns.on_review(phase, context.alarm);
             self.review_express(phase, context);
+            self.turns.was_behind = has_fallen_behind(&self.delivery, context);
+            self.turns.is_calm = !self.turns.was_behind && self.is_calm(context);
         }
         context.alarm = context
             .alarm
@@ -137,15 +157,41 @@ impl WorldCopy {
             return false;
         }
         self.execute(context);
+        if has_fallen_behind(&self.delivery, context) && !self.turns.was_behind {
+            return false;
+        }
 
-        let latest = context.now()
-            + match context.shard.activity.is_batching() {
-                true => BATCHING_REVIEW_DELAY,
-                false => REVIEW_DELAY,
-            };
+        let latest = context.now() + self.review_delay(context);
         let due = self.turns.review_at.map_or(latest, |it| it.min(latest));
         self.turns.review_at = Some(due);
         !context.has_come(due)
+    }
+
+    /// Whether it was steady, and its next review is as near as a short turn would make it.
+    pub(super) fn expects_a_review(&self, context: &Context<'_>) -> bool {
+        let latest = context.now() + self.review_delay(context);
+        self.turns.was_steady() && self.turns.review_at.is_some_and(|it| it <= latest)
+    }
+
+    fn review_delay(&self, context: &Context<'_>) -> Duration {
+        let tuning = context.tuning();
+        if !context.shard.activity.is_batching() {
+            return REVIEW_DELAY;
+        } else if !self.turns.is_calm {
+            return BATCHING_REVIEW_DELAY;
+        }
+        // Only a review renews the node's watch on the other voters.
+        (tuning.check_interval * CALM_REVIEW_INTERVALS).min(tuning.node_lost / 2)
+    }
+
+    /// Whether no part waits to see more of the log committed or agreed, as a move or the archive's next round would.
+    fn is_calm(&self, context: &Context<'_>) -> bool {
+        self.group.is_cruising()
+            && self.delivery.progress().is_published
+            && self.moves.is_settled()
+            && !self.archiver.awaits_entries()
+            && !self.removed_copies.has_uncleared()
+            && !context.host.is_leaving
     }
 
     /// Runs the parts that move inputs, and Raft. Their alarms are kept apart, since they need no review.
@@ -156,8 +202,6 @@ impl WorldCopy {
     }
 
     fn is_still_steady(&self, context: &Context<'_>) -> bool {
-        matches!(self.turns.phase, Some(Phase::Steady(_)))
-            && !self.turns.is_review_wanted
-            && self.turns.phase == Some(self.phase(context))
+        self.turns.was_steady() && self.turns.phase == Some(self.phase(context))
     }
 }

@@ -317,6 +317,11 @@ impl Courier {
         group.is_primary() && self.prepared != Some(group.epoch())
     }
 
+    /// Whether it has nothing to do until the world has news for the outside.
+    pub(crate) fn is_idle(&self, group: &Group) -> bool {
+        self.traffic.is_none() && !self.is_unprepared(group)
+    }
+
     /// While the world `is_behind`, a crowded outbox is gone through more slowly.
     #[inline]
     pub(crate) fn advance(
@@ -327,6 +332,9 @@ impl Courier {
         context: &mut Context<'_>,
     ) {
         let progress = delivery.progress();
+        if self.is_idle(group) && !progress.has_outbox() {
+            return;
+        }
         // A state that is being replayed has calls that were settled long ago, and secrets that have been replaced.
         if !group.is_primary() || delivery.inherited(group).is_none() || progress.checks.is_disputed
         {

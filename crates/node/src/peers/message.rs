@@ -319,6 +319,7 @@ impl Message {
     pub(crate) fn is_routine(&self) -> bool {
         match self {
             Self::Replication(message) => message.is_routine(),
+            Self::StandingWait(_) | Self::Trace(_) | Self::Traced(_) => true,
             other => matches!(other, Self::Forward { .. } | Self::Outside(_)),
         }
     }

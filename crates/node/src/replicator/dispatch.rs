@@ -54,7 +54,8 @@ impl Dispatcher<'_> {
     pub(super) fn open(&mut self, world: WorldId, mail: Mail) -> Result<bool, Mail> {
         match mail {
             Mail::Local(message) => {
-                self.lend(world, |copy, context| copy.on_local(message, context));
+                let needs_turn = self.lend(world, |copy, it| copy.on_local(message, it));
+                return Ok(needs_turn == Some(true));
             }
             Mail::Message(..) if !self.copies.get(world).is_some_and(WorldCopy::is_held) => {
                 return Err(mail);

@@ -305,7 +305,11 @@ impl Replicator {
         match message {
             ToReplicator::Propose(_)
                 if planted("wait-for-directory") && self.directory_copy().primary().is_none() => {}
-            ToReplicator::Propose(_) | ToReplicator::Executed(_) | ToReplicator::Outside(_) => {
+            ToReplicator::Propose(_)
+            | ToReplicator::Executed(_)
+            | ToReplicator::Outside(_)
+            | ToReplicator::StandingWait(_)
+            | ToReplicator::Trace(..) => {
                 self.post(world, Mail::Local(message), now, effects);
             }
             message => self.on_request(world, message, now, effects),
@@ -366,7 +370,7 @@ impl Replicator {
                 effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
             }
             message => self.with_copy(world, now, effects, |copy, context| {
-                copy.on_local(message, context)
+                copy.on_local(message, context);
             }),
         }
     }

@@ -129,7 +129,7 @@ impl Replicator {
                 let calls = self.host.directory_calls.drain(..).map(Into::into);
                 let calls = ToReplicator::Propose(calls.collect());
                 self.with_copy(WorldId::DIRECTORY, now, effects, |copy, context| {
-                    copy.on_local(calls, context)
+                    copy.on_local(calls, context);
                 });
             }
             if std::mem::take(&mut self.host.directory_reads.is_wanted) {

@@ -39,6 +39,8 @@ pub(crate) struct Process {
     pub(crate) waiting_writes: std::sync::Arc<reprise_node::WaitingWrites>,
     /// The latest of the one shard that its replicator and its gateways share.
     pass: Pass,
+    /// How many its copies have had.
+    pub(crate) reviews: u64,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
     pub(crate) expects_reboot: bool,
@@ -166,6 +168,7 @@ impl Process {
             unsent: node.unsent,
             waiting_writes: node.waiting_writes,
             pass: Pass::default(),
+            reviews: 0,
             paused_until: Moment(0),
             is_exiting: false,
             expects_reboot: false,
@@ -285,6 +288,7 @@ impl Process {
             actor, schedule, ..
         } = &mut self.replicator;
         let reviews = actor.take_review_count();
+        self.reviews += u64::from(reviews);
         if reviews > 0 {
             schedule.busy_until = schedule.busy_until.max(time + each * reviews);
         }

@@ -286,6 +286,11 @@ impl<T: PartialEq> Scheduler<T> {
         self.busy.is_empty() && self.decisions.is_empty()
     }
 
+    /// Whether no call waits here, even for its account's window.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting_bytes == 0 && self.is_idle()
+    }
+
     pub(crate) fn decisions(&mut self) -> impl Iterator<Item = Decision<T>> {
         self.decisions.drain(..)
     }

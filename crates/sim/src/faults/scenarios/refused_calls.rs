@@ -145,7 +145,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn tell_copy(&mut self, node: NodeId, world: WorldId, message: ToReplicator) {
+    pub(super) fn tell_copy(&mut self, node: NodeId, world: WorldId, message: ToReplicator) {
         let event = ReplicatorEvent::Local(world, message);
         self.deliver(node, Mail::Replicator(event));
     }
