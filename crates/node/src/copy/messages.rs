@@ -27,13 +27,20 @@ impl WorldCopy {
         }
     }
 
+    fn prepare_for(&mut self, message: &Message, context: &mut Context<'_>) {
+        if self.must_wake_for(message) {
+            self.wake(context);
+        }
+        if matches!(message, Message::Trace(_) | Message::Traced(_)) {
+            self.turns.want_inputs_moved(context.now());
+        }
+    }
+
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
         if let Some(request) = message.end_request() {
             return self.on_end_request(from, request, context);
         }
-        if self.must_wake_for(&message) {
-            self.wake(context);
-        }
+        self.prepare_for(&message, context);
         match message {
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
                 context.send(
@@ -53,14 +60,10 @@ impl WorldCopy {
                 self.intake.add(inputs, checks);
             }
             Message::Trace(question) if self.group.is_primary() => {
-                self.turns.want_inputs_moved(context.now());
                 self.intake.in_flight.on_question(from, question)
             }
             Message::Forward { .. } | Message::Trace(_) => self.group.introduce_to(from, context),
-            Message::Traced(trace) => {
-                self.turns.want_inputs_moved(context.now());
-                self.intake.in_flight.on_answer(trace)
-            }
+            Message::Traced(trace) => self.intake.in_flight.on_answer(trace),
             Message::Volunteer { order, serves } => {
                 self.moves.on_offer(from, order, serves, context)
             }
