@@ -53,6 +53,9 @@ impl Capper {
         let mut cap = progress.cap_bytes;
         if context.now() >= self.look_at {
             self.look_at = context.now() + context.tuning().peer_retry;
+            if self.is_far_from_a_cap(progress, context) {
+                return None;
+            }
             let free = free_but_for_drafts(progress, context);
             let (bytes, reserve) = (progress.bytes, progress.partial_index_reserve.unwrap_or(0));
             if let Some(free) = free {
@@ -72,6 +75,20 @@ impl Capper {
             context.wake_after(context.tuning().input_retry);
         }
         (cap != progress.cap_bytes).then_some(Input::Cap(cap))
+    }
+
+    /// Whether it has none, and would need none even on the fullest node within reach. To ask which of those hold the
+    /// world takes several searches of the directory.
+    fn is_far_from_a_cap(&self, progress: &Progress, context: &Context<'_>) -> bool {
+        let (host, beside) = (&context.host, progress.unweighed_bytes);
+        let memories = host.peers.memories().map(|it| it.1);
+        let least = memories.chain(host.fullness.memory).map(|it| it.free_bytes);
+        progress
+            .cap_bytes
+            .or(progress.partial_index_reserve)
+            .is_none()
+            && (self.highest_reserve.is_none() && self.ahead.is_none())
+            && (least.min()).is_some_and(|it| cap_for(progress.bytes, beside, it, None).is_none())
     }
 
     /// A cap follows the writes that call for it by a moment, and rows that get in meanwhile can be made visible
@@ -171,6 +188,27 @@ mod tests {
         assert_eq!(cap_for(21 * GB, 0, 0, cap), cap);
         assert_eq!(cap_for(10 * GB, 0, 0, cap), Some(10 * GB));
         assert_eq!(cap_for(20 * GB, 0, 4 * GB, cap), None);
+    }
+
+    #[test]
+    fn only_a_world_that_the_fullest_node_could_cap_is_looked_at_closely() {
+        crate::fixture::with_context(|context| {
+            context.host.for_test().fullness.memory = Some(Memory {
+                free_bytes: GB,
+                spare_bytes: 0,
+            });
+            let is_far = |bytes, cap_bytes| {
+                let progress = Progress {
+                    bytes,
+                    cap_bytes,
+                    ..Progress::default()
+                };
+                Capper::default().is_far_from_a_cap(&progress, context)
+            };
+
+            assert!(is_far(GB, None));
+            assert!(!is_far(20 * GB, None) && !is_far(GB, Some(GB)));
+        });
     }
 
     #[test]

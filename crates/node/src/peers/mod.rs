@@ -455,6 +455,12 @@ impl Peers {
         (self.links.get(&peer)?.health.memory).filter(|_| self.is_up(peer))
     }
 
+    /// The same for every peer that is up.
+    pub(crate) fn memories(&self) -> impl Iterator<Item = (NodeId, Memory)> {
+        let up = self.links.iter().filter(|it| it.1.down_since.is_none());
+        up.filter_map(|(&peer, link)| Some((peer, link.health.memory?)))
+    }
+
     pub(crate) fn disk_failing_since(&self, peer: NodeId) -> Option<Moment> {
         self.links.get(&peer)?.failing_since
     }
