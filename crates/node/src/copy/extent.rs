@@ -9,14 +9,6 @@ use reprise_types::{LogIndex, Position, WorldId};
 use super::WorldCopy;
 
 impl WorldCopy {
-    pub(crate) fn disk_need(&self) -> crate::host::DiskNeed {
-        let loaded = self
-            .delivery
-            .is_running()
-            .then(|| self.delivery.progress().bytes);
-        self.state_manager.disk_need(loaded.unwrap_or(0))
-    }
-
     /// Of the whole log. A survey covers every copy of a node, so one that serves decodes no entry for it.
     pub(super) fn extent(&self, world: WorldId) -> Extent {
         let (log, progress) = (self.group.log(), self.delivery.progress());

@@ -1,6 +1,5 @@
 //! A copy's part in its node's [queue for memory](crate::host::load_queue).
 
-use reprise_types::Moment;
 use reprise_types::probe::reached;
 
 use super::WorldCopy;
@@ -9,7 +8,8 @@ use crate::host::load_queue::{Claim, Unloaded};
 use crate::host::requests::HostRequest;
 
 impl WorldCopy {
-    pub(crate) fn claim(&self, now: Moment) -> Claim {
+    /// What it has of that memory or waits for, whether or not it is in use.
+    pub(super) fn claim(&self) -> Claim {
         if let Some(bytes) = self.state_manager.awaited_bytes() {
             return Claim::Waiting(bytes);
         }
@@ -18,10 +18,9 @@ impl WorldCopy {
             0 => self.state_manager.reserved_bytes(),
             bytes => bytes,
         };
-        match self.sleep.unused_from() {
-            _ if bytes == 0 && !self.state_manager.takes_room() => Claim::None,
-            Some(from) if from <= now => Claim::Unused(bytes),
-            _ => Claim::InUse(bytes),
+        match bytes == 0 && !self.state_manager.takes_room() {
+            true => Claim::None,
+            false => Claim::InUse(bytes),
         }
     }
 

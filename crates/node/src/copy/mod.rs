@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod ending;
 pub(crate) mod express;
 mod extent;
+pub(crate) mod footprint;
 mod handover;
 pub(crate) mod holding;
 pub(crate) mod lifecycle;

@@ -81,10 +81,6 @@ impl WorldCopy {
         self.delivery.progress().unweighed_bytes
     }
 
-    pub(crate) fn failed_timer_bytes(&self) -> u64 {
-        self.delivery.progress().failed_timer_bytes
-    }
-
     /// Its world's size, with an upgrade's second copy and its indexes of visible rows, whether or not it serves.
     fn row_bytes(&self) -> u64 {
         let progress = self.delivery.progress();
@@ -134,10 +130,6 @@ impl WorldCopy {
         self.delivery.progress().declared_memory_bytes
     }
 
-    pub(crate) fn spare_memory_bytes(&self) -> u64 {
-        self.delivery.progress().spare_memory_bytes
-    }
-
     /// What its rows take, or if that is more, what no cap would keep them from.
     pub(crate) fn promised_bytes(&self) -> u64 {
         let is_live = self.delivery.is_running() && self.delivery.progress().is_published;
@@ -146,10 +138,6 @@ impl WorldCopy {
 
     pub(crate) fn receipt_bytes(&self) -> u64 {
         self.delivery.progress().receipt_bytes
-    }
-
-    pub(crate) fn staged_bytes(&self) -> &[(reprise_types::Identity, u64)] {
-        &self.delivery.progress().staged_bytes
     }
 
     /// Whether its world has committed an entry, and has seated any founder whose disk had been replaced.

@@ -33,6 +33,8 @@ pub(super) struct Partition {
     rows: RefCell<Rows>,
     /// The worlds whose copies may have changed since their rows were made. It may have repeats.
     lent: Vec<WorldId>,
+    /// Those whose copies may have changed, come or gone since they were [last taken](Copies::take_changed).
+    changed: FxHashSet<WorldId>,
 }
 
 struct Place {
@@ -128,6 +130,7 @@ impl Copies {
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&WorldId, &mut WorldCopy)> {
         self.partitions_mut().iter_mut().flat_map(|partition| {
             partition.lent.extend(partition.rows.get_mut().keys());
+            partition.changed.extend(partition.places.keys());
             let (places, rows) = (partition.places.iter_mut(), &partition.rows);
             places.map(move |(world, place)| (world, place.lend(*world, rows).0))
         })
@@ -157,7 +160,9 @@ impl Copies {
     pub(super) fn insert(&mut self, world: WorldId, copy: Box<WorldCopy>, state: WorldState) {
         assert!(self.worlds.insert(world), "a node has one copy of a world");
         let copy = copy.into();
-        (self.partition_mut(world).places).insert(world, Place { copy, state });
+        let partition = self.partition_mut(world);
+        partition.places.insert(world, Place { copy, state });
+        partition.changed.insert(world);
     }
 
     pub(super) fn remove(&mut self, world: &WorldId) -> Option<Box<WorldCopy>> {
@@ -165,7 +170,15 @@ impl Copies {
         self.worlds.remove(world);
         let partition = self.partition_mut(*world);
         partition.rows.get_mut().remove(world);
+        partition.changed.insert(*world);
         partition.places.remove(world)?.copy.into_inner()
+    }
+
+    /// The worlds whose copies may have changed, come or gone since the last call, in no particular order. The entries
+    /// that a row takes do not count until its copy's next turn.
+    pub(super) fn take_changed(&mut self) -> Vec<WorldId> {
+        let partitions = self.partitions.iter_mut();
+        partitions.flat_map(|it| it.changed.drain()).collect()
     }
 
     /// For a planted bug: takes every copy back without what its row has done.
@@ -190,6 +203,7 @@ impl Partition {
         if self.lent.last() != Some(&world) {
             self.lent.push(world);
         }
+        self.changed.insert(world);
         Some(place.lend(world, &self.rows))
     }
 
@@ -228,5 +242,33 @@ impl Index<&WorldId> for Copies {
 
     fn index(&self, world: &WorldId) -> &WorldCopy {
         self.get(world).expect("the world has a copy")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy::lifecycle::Lifecycle;
+    use crate::fixture::with_context;
+
+    #[test]
+    fn only_a_copy_that_has_come_gone_or_been_lent_counts_as_changed() {
+        with_context(|context| {
+            let mut copies = Copies::new(2);
+            for world in (1..=4).map(WorldId) {
+                let copy = WorldCopy::new(Default::default(), Lifecycle::vacant(), context);
+                copies.insert(world, Box::new(copy), WorldState::default());
+            }
+            let changed = |it: &mut Copies| BTreeSet::from_iter(it.take_changed());
+            assert_eq!(changed(&mut copies).len(), 4);
+
+            copies.get(&WorldId(1));
+            copies.get_mut(&WorldId(2));
+            copies.remove(&WorldId(3));
+            assert_eq!(changed(&mut copies), [2, 3].map(WorldId).into());
+
+            copies.values_mut().for_each(|_| {});
+            assert_eq!(changed(&mut copies).len(), 3);
+        });
     }
 }

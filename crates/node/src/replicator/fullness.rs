@@ -8,6 +8,7 @@ use reprise_directory::{self as directory, WORLDS_MEMORY_PERCENT};
 use reprise_types::{Identity, Moment, WorldId};
 
 use crate::copy::WorldCopy;
+use crate::copy::footprint::Footprint;
 use crate::host::DiskNeed;
 use crate::host::load_queue::{Claim, LoadLimits};
 use crate::limits::{
@@ -25,12 +26,30 @@ impl Replicator {
         self.active.iter().filter_map(|it| self.copies.get(it))
     }
 
+    /// Reads only the copies that have had an event, so an idle one costs next to nothing.
+    fn renew_footprints(&mut self) {
+        for world in self.copies.take_changed() {
+            let copy = self.active.get(&world).and_then(|it| self.copies.get(it));
+            match copy.map(WorldCopy::footprint) {
+                Some(footprint) => self.footprints.insert(world, footprint),
+                None => self.footprints.remove(&world),
+            };
+        }
+        debug_assert!(
+            (self.footprints.keys()).eq(self.active.intersection(self.copies.worlds())),
+            "a copy has become active, or ceased to be, without an event"
+        );
+    }
+
+    fn total(&self, bytes: impl Fn(&Footprint) -> u64) -> u64 {
+        self.footprints.values().map(bytes).sum()
+    }
+
     /// What its copies take beside their rows. For small worlds that is most of what they take.
     fn overhead_bytes(&self) -> u64 {
-        let uses = self.active_copies().map(|it| it.memory_use());
         // A log that is longer is about to be trimmed, or is a large world's, which has room set aside for it.
         let usual_log = self.host.process.config.tuning.snapshot_log_bytes;
-        uses.map(|it| it.fixed + it.log.min(usual_log)).sum::<u64>()
+        self.total(|it| it.memory.fixed + it.memory.log.min(usual_log))
             + self.copies.len().saturating_sub(self.active.len()) as u64 * SLEEPING_COPY_BYTES
             + self.host.process.changes.bytes()
     }
@@ -40,7 +59,8 @@ impl Replicator {
     /// that their modules declare.
     ///
     /// A node that is running out of addresses has no use for the memory that is left, and says that it has none.
-    pub(crate) fn unweighed_bytes(&self) -> u64 {
+    pub(crate) fn unweighed_bytes(&mut self) -> u64 {
+        self.renew_footprints();
         if self
             .active_copies()
             .filter(|it| it.sleeping_bytes().is_none())
@@ -81,9 +101,8 @@ impl Replicator {
     /// Gives a turn to each copy that may load its rows, or must make room. Returns the memory to count for rows: what
     /// is loaded, or if that is more, what is in use and the largest of the other worlds. So any one can always be woken.
     fn review_loads(&mut self, largest_sleeper: u64, now: Moment) -> u64 {
-        let worlds = self.active.iter().filter(|&&it| it != WorldId::DIRECTORY);
-        let claims =
-            Vec::from_iter(worlds.filter_map(|&it| Some((it, self.copies.get(&it)?.claim(now)))));
+        let worlds = (self.footprints.iter()).filter(|it| *it.0 != WorldId::DIRECTORY);
+        let claims = Vec::from_iter(worlds.map(|(&world, it)| (world, it.claim(now))));
         let (mut in_use, mut unused, mut largest) = (self.directory_copy().used_bytes(), 0, 0);
         for &(_, claim) in &claims {
             match claim {
@@ -111,62 +130,52 @@ impl Replicator {
 
     /// What snapshots of all its worlds at once would take beside their rows. It only stops growth, and keeps no world asleep.
     fn bytes_for_saving(&self) -> u64 {
-        let failed = self.active_copies().map(WorldCopy::failed_timer_bytes);
-        failed.sum::<u64>() * FAILED_TIMER_COPIES
+        self.total(|it| it.failed_timer_bytes) * FAILED_TIMER_COPIES
     }
 
     /// An executor frees what it can at the end of a turn, which an idle one must be given.
     fn set_short_of_memory(&self, is_short: bool, effects: &mut Vec<Effect>) {
         self.host.process.set_short_of_memory(is_short);
-        let has_some = |world: &&WorldId| {
-            self.copies
-                .get(world)
-                .is_some_and(|it| it.spare_memory_bytes() > 0)
-        };
         if is_short {
             let turn = |&world| Effect::Executor(world, ExecutorEvent::Local(ToExecutor::Continue));
-            effects.extend(self.active.iter().filter(has_some).map(turn));
+            let with_some = self.footprints.iter().filter(|it| it.1.spare_bytes > 0);
+            effects.extend(with_some.map(|it| turn(it.0)));
         }
     }
 
     /// A restore asks a gateway whether its worlds will fit.
     fn share_free_bytes(&self, own: u64) {
         let (process, peers) = (&self.host.process, &self.host.peers);
-        let others = (peers.linked()).filter_map(|it| Some((it, peers.memory(it)?.free_bytes)));
+        let others = peers.memories().map(|(peer, it)| (peer, it.free_bytes));
         let all = others.chain([(process.config.node, own)]).collect();
         *process.free_bytes.lock().expect("it is only assigned") = all;
     }
 
     pub(crate) fn measure_fullness(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         if now >= self.host.fullness.measure_at {
+            self.renew_footprints();
             let largest_sleeper = self.largest_sleeper_bytes();
             let rows = self.review_loads(largest_sleeper, now) + self.bytes_for_saving();
             let config = &self.host.process.config;
-            let spare: u64 = self
-                .active_copies()
-                .map(WorldCopy::spare_memory_bytes)
-                .sum();
+            let spare = self.total(|it| it.spare_bytes);
             let used = rows + (self.overhead_bytes() + spare).saturating_sub(FREE_OVERHEAD_BYTES);
             let room = config.machine.memory_bytes / 100 * WORLDS_MEMORY_PERCENT;
             let free_bytes = room.saturating_sub(used);
             // This comes before any cap.
             self.set_short_of_memory(free_bytes < room / WORLD_BYTES_PER_FREE_BYTE, effects);
-            let receipts = self.active_copies().map(|copy| copy.receipt_bytes()).sum();
+            let receipts = self.total(|it| it.memory.receipts);
             let spare_bytes = (free_bytes / FREE_BYTES_PER_RECEIPT_BYTE).saturating_sub(receipts);
-            let staged = self.active_copies().flat_map(|copy| copy.staged_bytes());
+            let staged = self.footprints.values().flat_map(|it| &it.staged_bytes);
             let crowding = crowding(staged.copied(), config.machine.memory_bytes);
-            let heavy = self.active_copies().filter(|copy| copy.is_heavy()).count();
-            self.host.process.metrics.heavy_copies.set(heavy as u64);
+            let heavy = self.total(|it| it.is_heavy.into());
+            self.host.process.metrics.heavy_copies.set(heavy);
             (self.host.process.metrics.history_bytes).set(self.host.process.changes.bytes());
             self.host.peers.set_crowding(crowding);
             let sleeper = DiskNeed {
                 world_bytes: largest_sleeper,
                 ..DiskNeed::default()
             };
-            let needs = self
-                .active_copies()
-                .map(WorldCopy::disk_need)
-                .chain([sleeper]);
+            let needs = self.footprints.values().map(|it| it.disk).chain([sleeper]);
             let disk_bytes = self.disk_room.for_growth(needs);
             let uncapped = disk_bytes.saturating_sub(used / WORLD_BYTES_PER_FREE_BYTE);
             self.host.fullness.spare_disk_bytes =

@@ -42,6 +42,7 @@ use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 
 use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
+use crate::copy::footprint::Footprint;
 use crate::copy::lifecycle::Lifecycle;
 use crate::fleet::founding::earlier_cluster;
 use crate::fleet::losses::exit_if_lost;
@@ -79,6 +80,8 @@ pub struct Replicator {
     followups: Vec<(WorldId, Followup)>,
     /// All of those but the ones that have slept undisturbed since the last report. Some may have gone since.
     active: BTreeSet<WorldId>,
+    /// Theirs, as last measured.
+    footprints: BTreeMap<WorldId, Footprint>,
     /// What the log has of the worlds that were once held here, and have no copy in memory.
     dropped: BTreeMap<WorldId, WorldLog>,
     /// What it has of those that have been deleted.
@@ -279,6 +282,7 @@ impl Replicator {
             deleted: recovered.deleted.clone(),
             recovered: Some(recovered),
             active: BTreeSet::new(),
+            footprints: BTreeMap::new(),
             copies: Copies::new(workers.max(1)),
             dropped: BTreeMap::new(),
             woken: BTreeSet::new(),

@@ -24,6 +24,7 @@ pub(super) struct Reporter {
 impl Replicator {
     /// `is_first` says that the fleet controller is new, and has heard nothing of the sleeping copies.
     pub(super) fn node_report(&mut self, is_first: bool, now: Moment) -> NodeReport {
+        let overhead_bytes = self.unweighed_bytes();
         if is_first {
             self.active.extend(self.copies.keys());
         }
@@ -32,7 +33,7 @@ impl Replicator {
         let mut report = NodeReport {
             machine: config.machine.clone(),
             peer_address: config.peer_address.clone(),
-            overhead_bytes: self.unweighed_bytes(),
+            overhead_bytes,
             rounds_per_pass: self.copies.len().div_ceil(share) as u32,
             ..NodeReport::default()
         };
