@@ -34,6 +34,10 @@ impl WorldCopy {
         self.intake.on_executed(&progress, context);
         self.system_inputs.on_executed(&progress, now);
         self.delivery.on_executed(*progress);
+        if self.turns.was_steady() {
+            // What a review had found waiting would otherwise count as lag until the next.
+            (self.service).show_headway(&self.delivery, &self.sleep, context);
+        }
         needs_turn
     }
 

@@ -188,8 +188,17 @@ impl Service {
             is_outrun: apply_lag.is_outrun(context),
             archive: parts.archiver.status().map(Box::new),
         };
-        self.meter(context).on_headway(headway(delivery, sleep));
+        self.show_headway(delivery, sleep, context);
         self.announce(status, context);
+    }
+
+    pub(super) fn show_headway(
+        &mut self,
+        delivery: &Delivery,
+        sleep: &Sleep,
+        context: &Context<'_>,
+    ) {
+        self.meter(context).on_headway(headway(delivery, sleep));
     }
 
     fn hello_policy(&self, may_serve: bool, is_cut_off: bool) -> HelloPolicy {

@@ -68,7 +68,7 @@ impl Turns {
     }
 
     /// As of the last review.
-    fn was_steady(&self) -> bool {
+    pub(super) fn was_steady(&self) -> bool {
         matches!(self.phase, Some(Phase::Steady(_))) && !self.is_review_wanted
     }
 

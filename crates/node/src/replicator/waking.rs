@@ -2,7 +2,7 @@
 
 use reprise_actor::{Effect, Now, ToReplicator};
 use reprise_types::input::{Action, Invocation};
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 
 use super::Replicator;
 use super::dispatch::{Dispatcher, Followup, Mail};
@@ -197,6 +197,11 @@ impl Replicator {
     /// For a simulator that charges time for them: how many reviews there have been since it last asked.
     pub fn take_review_count(&mut self) -> u32 {
         std::mem::take(&mut self.review_count)
+    }
+
+    /// For the simulator: how far the metrics say that its copy of a world has come.
+    pub fn shown_position(&self, world: WorldId) -> Position {
+        self.host.process.metrics.meter(world).position()
     }
 
     pub(crate) fn lend_turn<T>(

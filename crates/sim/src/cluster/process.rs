@@ -153,6 +153,10 @@ impl Process {
         self.replicator.actor.asleep_at(world)
     }
 
+    pub(crate) fn shown_position(&self, world: WorldId) -> Position {
+        self.replicator.actor.shown_position(world)
+    }
+
     pub(super) fn new(node: Node, log: Log) -> Self {
         Self {
             replicator: Seat::new(node.replicator),

@@ -18,6 +18,14 @@ impl Simulation {
             self.tell_copy(primary, world, ToReplicator::StandingWait(ms(6)));
             self.log_an_input(primary, world)?;
         }
+        self.run_for(ms(50))?;
+        let process = self.machine(primary).process.as_ref();
+        let shown = process.map(|it| it.shown_position(world));
+        require!(
+            Promise::Upkeep,
+            shown == self.position_at(primary, world),
+            "node {primary}'s metrics wait for a review"
+        );
         let count = self.reviews_at(primary) - before;
         require!(
             Promise::Upkeep,
