@@ -27,13 +27,20 @@ impl WorldCopy {
         }
     }
 
+    fn prepare_for(&mut self, message: &Message, context: &mut Context<'_>) {
+        if self.must_wake_for(message) {
+            self.wake(context);
+        }
+        if matches!(message, Message::Trace(_) | Message::Traced(_)) {
+            self.turns.want_inputs_moved(context.now());
+        }
+    }
+
     pub(crate) fn on_message(&mut self, from: NodeId, message: Message, context: &mut Context<'_>) {
         if let Some(request) = message.end_request() {
             return self.on_end_request(from, request, context);
         }
-        if self.must_wake_for(&message) {
-            self.wake(context);
-        }
+        self.prepare_for(&message, context);
         match message {
             Message::Snapshot(SnapshotMessage::Remind { index, .. }) if self.has_abandoned() => {
                 context.send(
