@@ -2,6 +2,7 @@
 //
 // A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
 // is a cheap probe that is sent to one node after another, and the first to answer that is asked.
+// It is probed again while the request waits, and if it has fallen silent the search goes on beside that.
 
 using System;
 using System.Collections.Generic;
@@ -23,6 +24,8 @@ namespace Reprise
         private static readonly int[] PausesMs = { 100, 200, 400, 800, 1600, 3200 };
         /// <summary>...unless it has taken this long.</summary>
         private const int RepeatedForMs = 10000;
+        /// <summary>A node that has promptly made a match is asked first, and without a probe, for so long. Its connection is still open.</summary>
+        private const int FavouredForMs = 4000;
         private const string JsonString = @"""((?:[^""\\]|\\.)*)""";
 
         /// <summary>
@@ -53,15 +56,20 @@ namespace Reprise
 
         private sealed class Search : IDisposable
         {
+            /// <summary>The last node to have made a match promptly, and the time since.</summary>
+            private static volatile Tuple<string, Stopwatch> favourite;
+
             public readonly Stopwatch Clock = Stopwatch.StartNew();
 
             private readonly Options template;
             private readonly string path;
             private readonly CancellationTokenSource stop = new CancellationTokenSource();
-            /// <summary>Those that are out.</summary>
+            /// <summary>Those that are out, and the requests to nodes that have fallen silent.</summary>
             private readonly List<Probe> probes = new List<Probe>();
             /// <summary>The nodes that have none.</summary>
             private readonly List<string> idle;
+            /// <summary>Whether the search may yet go on beside a request. It does so once, since every node may only be slow.</summary>
+            private bool mayMoveOn;
 
             public Search(Options template, string key)
             {
@@ -69,6 +77,7 @@ namespace Reprise
                 if (wrong != null)
                     throw new RepriseException(ErrorCode.Malformed, $"`{wrong}` is not a node's URL, such as http://127.0.0.1:7001");
                 this.template = template;
+                mayMoveOn = template.Nodes.Count > 1;
                 path = $"v1/worlds/{Uri.EscapeDataString(template.World)}/matches/{Uri.EscapeDataString(key)}";
                 idle = template.Nodes.OrderBy(_ => Guid.NewGuid()).ToList();
             }
@@ -77,14 +86,16 @@ namespace Reprise
             public async Task<Options> AskEach()
             {
                 RepriseException last = null;
-                var untried = new Queue<string>(idle);
+                var latest = favourite;
+                var favoured = latest?.Item2.ElapsedMilliseconds < FavouredForMs ? latest.Item1 : null;
+                var untried = new Queue<string>(idle.OrderBy(it => it != favoured));
                 idle.Clear();
                 for (var unanswered = 0; untried.Count + probes.Count > 0;)
                 {
                     if (untried.Count > 0)
                     {
                         // A lone node needs no probe, since there is no other to ask.
-                        probes.Add(template.Nodes.Count > 1 ? Probe.Of(untried.Dequeue()) : new Probe { Node = untried.Dequeue() });
+                        probes.Add(template.Nodes.Count > 1 && untried.Peek() != favoured ? Probe.Of(untried.Dequeue()) : new Probe { Node = untried.Dequeue() });
                         unanswered++;
                     }
                     var wait = unanswered < Limits.MaxUnanswered ? Limits.FirstOpeningWait : Math.Min(Clock.ElapsedMilliseconds, RequestTimeoutMs);
@@ -95,20 +106,60 @@ namespace Reprise
 
                     var place = probes.FindIndex(it => it.Ended == probe);
                     var node = probes[place].Node;
+                    var request = probes[place].Request;
                     probes.RemoveAt(place);
-                    idle.Add(node);
-                    unanswered = 0;
                     try
                     {
                         await probe;
-                        return Read(await Send(node, "PUT", path, template.Token, stop.Token), node, template);
+                        if (request != null) return await request;
+                        request = Ask(node);
+                        if (await Outlasts(node, request)) return await request;
+                        probes.Add(new Probe { Node = node, Ended = request, Request = request });
+                        mayMoveOn = false;
                     }
                     catch (RepriseException error) when (error.IsTransient)
                     {
                         last = error;
+                        idle.Add(node);
+                        unanswered = 0;
                     }
                 }
                 throw last;
+            }
+
+            private async Task<Options> Ask(string node)
+            {
+                var time = Stopwatch.StartNew();
+                var isMade = false;
+                try
+                {
+                    // Looking up a name may block.
+                    var answer = await Exit.WaitsFor(Task.Run(() => Send(node, "PUT", path, template.Token, stop.Token)));
+                    var match = Read(answer, node, template);
+                    isMade = true;
+                    return match;
+                }
+                finally
+                {
+                    if (isMade && time.ElapsedMilliseconds < Limits.FirstOpeningWait) favourite = Tuple.Create(node, Stopwatch.StartNew());
+                    else if (favourite?.Item1 == node) favourite = null;
+                }
+            }
+
+            /// <summary>Whether the node answers probes until the request has ended.</summary>
+            private async Task<bool> Outlasts(string node, Task request)
+            {
+                var wait = mayMoveOn ? (int)Limits.FirstOpeningWait : Timeout.Infinite;
+                while (await Task.WhenAny(request, Task.Delay(wait, stop.Token)) != request)
+                {
+                    if (favourite?.Item1 == node) favourite = null;
+                    var probe = Probe.Of(node);
+                    await Task.WhenAny(request, probe.Ended, Task.Delay(wait, stop.Token));
+                    var hasAnswered = probe.Ended.Status == TaskStatus.RanToCompletion;
+                    probe.Release();
+                    if (!hasAnswered) return request.IsCompleted;
+                }
+                return true;
             }
 
             public void Dispose()
@@ -126,6 +177,8 @@ namespace Reprise
 
             public string Node;
             public Task Ended = Task.FromResult(true);
+            /// <summary>Set if this is no probe, but a request that is awaited like one.</summary>
+            public Task<Options> Request;
 
             private readonly CancellationTokenSource stop = new CancellationTokenSource();
             private int users;
@@ -151,7 +204,7 @@ namespace Reprise
             {
                 lock (Shared)
                 {
-                    if (--users > 0 || Ended.IsCompleted) return;
+                    if (--users > 0 || Ended.IsCompleted || Request != null) return;
                     Shared.Remove(Node);
                 }
                 stop.Cancel();

@@ -2,6 +2,7 @@
 //
 // A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
 // is a cheap probe that is sent to one node after another, and the first to answer that is asked.
+// It is probed again while the request waits, and if it has fallen silent the search goes on beside that.
 
 import { ERROR_CODES, RepriseError } from "./errors.js";
 import { FIRST_OPENING_WAIT_MS, MAX_UNANSWERED } from "./limits.js";
@@ -14,6 +15,11 @@ const REQUEST_TIMEOUT_MS = 7000;
 const PAUSES_MS = [100, 200, 400, 800, 1600, 3200];
 /** ...unless it has taken this long. */
 const REPEATED_FOR_MS = 10_000;
+/** A node that has promptly made a match is asked first, and without a probe, for so long. Its connection is still open. */
+const FAVOURED_FOR_MS = 4000;
+
+/** The last such node, and when. */
+let favourite: { node: string; at: number } | undefined;
 
 export interface MatchOptions {
   /** The URLs of one or more nodes. */
@@ -58,19 +64,26 @@ export async function createMatch(options: MatchOptions): Promise<Match> {
   }
 }
 
-interface Probed {
-  probe: Probe;
-  /** What to say of the node, if it has been silent. */
-  failure: Answer | undefined;
+/** A probe that is out, or a request to a node that has fallen silent. */
+interface Awaited {
+  readonly node: string;
+  readonly ended: Promise<Heard>;
+  release(): void;
+}
+
+interface Heard {
+  awaited: Awaited;
+  /** The node's answer to a request, or what to say of it if it has been silent. */
+  answer: Answer | undefined;
 }
 
 /** Finds out whether a node is silent. It asks for a node's root, since that does not count against an address's arrivals. */
-class Probe {
+class Probe implements Awaited {
   /** All the matches that are being made share one probe of a node, so that a stall adds no work for each. */
   static readonly #shared = new Map<string, Probe>();
 
   readonly node: string;
-  readonly ended: Promise<Probed>;
+  readonly ended: Promise<Heard>;
   readonly #controller = new AbortController();
   #users = 0;
 
@@ -83,7 +96,7 @@ class Probe {
 
   constructor(node: string, isNeeded: boolean) {
     this.node = node;
-    this.ended = this.#send(isNeeded).then((failure) => ({ probe: this, failure }));
+    this.ended = this.#send(isNeeded).then((answer) => ({ awaited: this, answer }));
   }
 
   async #send(isNeeded: boolean): Promise<Answer | undefined> {
@@ -119,12 +132,15 @@ class Probe {
 class Search {
   readonly began = performance.now();
   readonly #options: MatchOptions;
-  readonly #probes = new Set<Probe>();
-  /** The nodes that have no probe out. */
+  readonly #awaited = new Set<Awaited>();
+  /** The nodes that have no probe or request out. */
   readonly #idle: string[] = [];
+  /** Whether the search may yet go on beside a request. It does so once, since every node may only be slow. */
+  #mayMoveOn: boolean;
 
   constructor(options: MatchOptions) {
     this.#options = options;
+    this.#mayMoveOn = options.nodes.length > 1;
     for (const node of new Set(options.nodes)) {
       socketUrl(node, options.template);
       this.#idle.splice(Math.floor(Math.random() * (this.#idle.length + 1)), 0, node);
@@ -136,25 +152,31 @@ class Search {
     const { nodes } = this.#options;
     let last = new RepriseError("malformed", "give the URL of at least one node");
     const untried = this.#idle.splice(0);
-    for (let unanswered = 0; untried.length + this.#probes.size > 0;) {
+    const favoured =
+      favourite && performance.now() < favourite.at + FAVOURED_FOR_MS && favourite.node;
+    untried.sort((one, other) => Number(other === favoured) - Number(one === favoured));
+    for (let unanswered = 0; untried.length + this.#awaited.size > 0;) {
       for (const node of untried.splice(0, 1)) {
         // A lone node needs no probe, since there is no other to ask.
-        this.#probes.add(Probe.of(node, nodes.length > 1));
+        this.#awaited.add(Probe.of(node, nodes.length > 1 && node !== favoured));
         unanswered++;
       }
       const age = Math.min(performance.now() - this.began, REQUEST_TIMEOUT_MS);
       const wait = unanswered < MAX_UNANSWERED ? FIRST_OPENING_WAIT_MS : age;
-      const probed = await this.#nextProbed(
+      const heard = await firstOf(
+        [...this.#awaited].map((it) => it.ended),
         untried.length + this.#idle.length > 0 ? wait : undefined,
       );
-      if (!probed && untried.length === 0) break;
-      if (!probed) continue;
+      if (!heard && untried.length === 0) break;
+      if (!heard) continue;
 
-      const { node } = probed.probe;
-      this.#probes.delete(probed.probe);
+      const { node } = heard.awaited;
+      this.#awaited.delete(heard.awaited);
+      const answer = heard.answer ?? (await this.#ask(node));
+      if (!answer) continue;
       this.#idle.push(node);
       unanswered = 0;
-      const { name, urls, error } = probed.failure ?? (await ask(node, this.#options));
+      const { name, urls, error } = answer;
       if (name !== undefined && urls !== undefined) {
         return { world: name, nodes: entrances(nodes, node, urls) };
       }
@@ -170,18 +192,46 @@ class Search {
     throw last;
   }
 
-  #nextProbed(withinMs: number | undefined): Promise<Probed | undefined> {
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    const late = new Promise<undefined>((resolve) => {
-      if (withinMs !== undefined) timer = setTimeout(() => resolve(undefined), withinMs);
-    });
-    const ends = [...this.#probes].map((it) => it.ended);
-    return Promise.race([...ends, late]).finally(() => clearTimeout(timer));
+  /** Gives nothing if the node falls silent. Any answer then comes as a late probe's would. */
+  async #ask(node: string): Promise<Answer | undefined> {
+    const [began, controller] = [performance.now(), new AbortController()];
+    const request: Awaited = {
+      node,
+      ended: ask(node, this.#options, controller).then((answer) => ({ awaited: request, answer })),
+      release: () => controller.abort(),
+    };
+    const wait = this.#mayMoveOn ? FIRST_OPENING_WAIT_MS : undefined;
+    let heard = await firstOf([request.ended], wait);
+    while (!heard) {
+      if (favourite?.node === node) favourite = undefined;
+      const probe = Probe.of(node, true);
+      heard = await firstOf([request.ended, probe.ended], wait);
+      probe.release();
+      if (heard?.awaited === request) break;
+      if (!heard || heard.answer) {
+        this.#awaited.add(request);
+        this.#mayMoveOn = false;
+        return undefined;
+      }
+      heard = await firstOf([request.ended], wait);
+    }
+    const at = performance.now();
+    const isPrompt = heard.answer?.name !== undefined && at < began + FIRST_OPENING_WAIT_MS;
+    favourite = isPrompt ? { node, at } : undefined;
+    return heard.answer;
   }
 
   stop(): void {
-    for (const probe of this.#probes) probe.release();
+    for (const it of this.#awaited) it.release();
   }
+}
+
+function firstOf(ends: Promise<Heard>[], withinMs: number | undefined): Promise<Heard | undefined> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const late = new Promise<undefined>((resolve) => {
+    if (withinMs !== undefined) timer = setTimeout(() => resolve(undefined), withinMs);
+  });
+  return Promise.race([...ends, late]).finally(() => clearTimeout(timer));
 }
 
 /** If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach. */
@@ -190,19 +240,26 @@ function entrances(given: string[], answered: string, serving: string[]): string
   return given.length === 1 ? given : [...serving, answered];
 }
 
-async function ask(node: string, { token, template, key }: MatchOptions): Promise<Answer> {
+async function ask(
+  node: string,
+  { token, template, key }: MatchOptions,
+  controller: AbortController,
+): Promise<Answer> {
   const socket = socketUrl(node, template).replace(/^ws/, "http");
   const url = `${socket.slice(0, socket.lastIndexOf("/"))}/matches/${encodeURIComponent(key)}`;
+  const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
   try {
     const response = await fetch(url, {
       method: "PUT",
       headers: { Authorization: `Bearer ${token}` },
       redirect: "error",
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      signal: controller.signal,
     });
     return (await response.json()) as Answer;
   } catch (problem) {
     return unreached(node, problem);
+  } finally {
+    clearTimeout(timer);
   }
 }
 

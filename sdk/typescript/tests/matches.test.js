@@ -17,7 +17,7 @@ test("a node is asked for a match although its probe was blocked", async ({ mock
 });
 
 test("matches that are made during a stall share one probe of each node", async ({ mock }) => {
-  const [nodes, probes] = [["http://a", "http://b"], []];
+  const [nodes, probes] = [["http://c", "http://d"], []];
   mock.method(globalThis, "fetch", async (_, { method }) => {
     if (method !== "PUT") await new Promise((answer) => probes.push(answer));
     return new Response(JSON.stringify({ name: "arena--one", urls: nodes }));
@@ -29,4 +29,20 @@ test("matches that are made during a stall share one probe of each node", async 
   await Promise.all(made);
 
   assert.ok(probes.length <= nodes.length, `${probes.length} probes`);
+});
+
+test("a node that has just made a match is asked again, with no probe", async ({ mock }) => {
+  const [nodes, sent] = [["http://e", "http://f", "http://g"], []];
+  mock.method(performance, "now", () => 0);
+  mock.method(globalThis, "fetch", async (url, { method }) => {
+    sent.push(`${method ?? "GET"} ${new URL(url).host}`);
+    return new Response(JSON.stringify({ name: "arena--one", urls: nodes }));
+  });
+
+  for (const key of ["one", "two", "three"]) {
+    await createMatch({ nodes, token: "pass", template: "arena", key });
+  }
+
+  const host = sent[0].split(" ")[1];
+  assert.deepEqual(sent, [`GET ${host}`, `PUT ${host}`, `PUT ${host}`, `PUT ${host}`]);
 });

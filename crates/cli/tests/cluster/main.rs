@@ -47,6 +47,7 @@ mod loss_reports;
 mod losses;
 mod lost_directory;
 mod matches;
+mod matches_at_dying_nodes;
 mod monitoring;
 mod names;
 #[cfg(debug_assertions)]

@@ -2,6 +2,7 @@
 //!
 //! A machine that is gone looks like a busy one, and a second request would only add to a busy cluster's work. So it
 //! is a cheap probe that is sent to one node after another, and the first to answer that is asked.
+//! It is probed again while the request waits, and if it has fallen silent the search goes on beside that.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 const PAUSES_MS: [u64; 6] = [100, 200, 400, 800, 1600, 3200];
 /// ...unless it has taken this long.
 const REPEATED_FOR: Duration = Duration::from_secs(10);
+/// A node that has promptly made a match is asked first, and without a probe, for so long. Its connection is still open.
+const FAVOURED_FOR: Duration = Duration::from_secs(4);
 
 /// A world that began with a template's module and rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,29 +72,40 @@ impl Match {
     }
 }
 
-/// A node, and an agent with a connection to it, unless it could not be reached.
-type Probed = (String, Result<Agent, Error>);
+/// What has come from a node.
+type Heard = (String, Outcome);
+
+enum Outcome {
+    /// An agent with a connection to it, unless it could not be reached.
+    Probed(Result<Agent, Error>),
+    Answered(Result<Match, Error>),
+}
 
 /// A node's URL, and who may vouch for it.
 type Target = (String, Option<PathBuf>);
 
 /// All the matches that are being made share one probe of a node, so that a stall adds no work for each.
-static AWAITED_PROBES: Mutex<BTreeMap<Target, Vec<mpsc::Sender<Probed>>>> =
+static AWAITED_PROBES: Mutex<BTreeMap<Target, Vec<mpsc::Sender<Heard>>>> =
     Mutex::new(BTreeMap::new());
+
+/// The last node to have made a match promptly, with its agent, and when.
+static FAVOURITE: Mutex<Option<(Target, Agent, Instant)>> = Mutex::new(None);
 
 struct Search {
     config: Config,
     path: String,
     began: Instant,
-    /// The nodes that have no probe out.
+    /// The nodes that have no probe or request out.
     idle: Vec<String>,
-    probed: mpsc::Receiver<Probed>,
-    reporter: mpsc::Sender<Probed>,
+    /// Whether the search may yet go on beside a request. It does so once, since every node may only be slow.
+    may_move_on: bool,
+    heard: mpsc::Receiver<Heard>,
+    reporter: mpsc::Sender<Heard>,
 }
 
 impl Search {
     fn new(config: &Config, path: String) -> Self {
-        let (reporter, probed) = mpsc::channel();
+        let (reporter, heard) = mpsc::channel();
         let mut idle = config.nodes.clone();
         idle.shuffle(&mut rand::rng());
         Self {
@@ -99,7 +113,8 @@ impl Search {
             path,
             began: Instant::now(),
             idle,
-            probed,
+            may_move_on: config.nodes.len() > 1,
+            heard,
             reporter,
         }
     }
@@ -107,11 +122,12 @@ impl Search {
     /// Asks each node that answers a probe. It waits for silent ones only if there are no others.
     fn ask_each(&mut self) -> Result<Match, Error> {
         let mut last = ErrorCode::Malformed.because("give the URL of at least one node");
+        let mut favourite = self.put_favourite_first();
         let mut untried = std::mem::take(&mut self.idle).into_iter();
         let mut unanswered = 0;
         while self.idle.len() < self.config.nodes.len() {
             if let Some(node) = untried.next() {
-                self.probe(node);
+                self.greet(node, favourite.take());
                 unanswered += 1;
             }
             let wait = match unanswered {
@@ -119,51 +135,116 @@ impl Search {
                 ..MAX_UNANSWERED => FIRST_OPENING_WAIT,
                 _ => self.began.elapsed().min(REQUEST_TIMEOUT),
             };
-            match self.probed.recv_timeout(wait) {
-                Ok((node, agent)) => {
-                    match agent.and_then(|it| ask(&it, &self.config, &node, &self.path)) {
-                        Err(error) if error.code.is_transient() => last = error,
-                        answer => return answer,
-                    }
-                    self.idle.push(node);
-                    unanswered = 0;
-                }
+            let (node, answer) = match self.heard.recv_timeout(wait) {
+                Ok((node, Outcome::Probed(Ok(agent)))) => match self.ask(&node, &agent) {
+                    Some(answer) => (node, answer),
+                    None => continue,
+                },
+                Ok((node, Outcome::Probed(Err(error)))) => (node, Err(error)),
+                Ok((node, Outcome::Answered(answer))) => (node, answer),
                 Err(_) if untried.len() == 0 => break,
-                Err(_) => {}
+                Err(_) => continue,
+            };
+            match answer {
+                Err(error) if error.code.is_transient() => last = error,
+                answer => return answer,
             }
+            self.idle.push(node);
+            unanswered = 0;
         }
         Err(last)
     }
 
-    /// It asks for a node's root, since that does not count against an address's arrivals.
-    /// A lone node needs no probe, since there is no other to ask.
-    #[expect(
-        clippy::disallowed_methods,
-        reason = "a runtime that stops would wait for a task that blocks"
-    )]
-    fn probe(&self, node: String) {
-        if self.config.nodes.len() == 1 {
-            let agent = agent_for(self.config.authority.as_deref(), &node);
-            return drop(self.reporter.send((node, agent)));
-        }
-        let target = (node, self.config.authority.clone());
-        let mut awaited = AWAITED_PROBES.lock();
-        let waiting = awaited.entry(target.clone()).or_default();
-        waiting.push(self.reporter.clone());
-        if waiting.len() > 1 {
-            return;
-        }
-        thread::spawn(move || {
-            let (node, authority) = &target;
-            let agent = agent_for(authority.as_deref(), node)
-                .and_then(|agent| read(agent.get(url_at(node, "")).call(), node).map(|_| agent));
-            let waiting = AWAITED_PROBES.lock().remove(&target);
-            for reporter in waiting.into_iter().flatten() {
-                // Its match may have been made meanwhile.
-                drop(reporter.send((node.clone(), agent.clone())));
-            }
-        });
+    /// Returns its agent, if one of the idle nodes is the favourite.
+    fn put_favourite_first(&mut self) -> Option<Agent> {
+        let mut favourite = FAVOURITE.lock();
+        favourite.take_if(|it| it.2.elapsed() > FAVOURED_FOR);
+        let (target, agent, _) = favourite.as_ref()?;
+        let place = self.idle.iter().position(|it| self.target(it) == *target)?;
+        self.idle.swap(0, place);
+        Some(agent.clone())
     }
+
+    fn target(&self, node: &str) -> Target {
+        (node.to_owned(), self.config.authority.clone())
+    }
+
+    /// The favourite needs no probe, and nor does a lone node, since there is no other to ask.
+    fn greet(&self, node: String, favourite: Option<Agent>) {
+        let agent = match favourite {
+            Some(agent) => Ok(agent),
+            None if self.config.nodes.len() > 1 => {
+                return probe(self.target(&node), None, self.reporter.clone());
+            }
+            None => agent_for(self.config.authority.as_deref(), &node),
+        };
+        drop(self.reporter.send((node, Outcome::Probed(agent))));
+    }
+
+    /// Gives `None` if the node falls silent. Any answer then comes as a late probe's would.
+    fn ask(&mut self, node: &str, agent: &Agent) -> Option<Result<Match, Error>> {
+        let (reporter, heard) = mpsc::channel();
+        let (config, path, began) = (self.config.clone(), self.path.clone(), Instant::now());
+        let (url, asker, answerer) = (node.to_owned(), agent.clone(), reporter.clone());
+        in_background(move || {
+            let answer = ask(&asker, &config, &url, &path);
+            drop(answerer.send((url, Outcome::Answered(answer))));
+        });
+
+        let (target, mut is_probed) = (self.target(node), false);
+        loop {
+            match heard.recv_timeout(FIRST_OPENING_WAIT) {
+                Ok((_, Outcome::Answered(answer))) => {
+                    let is_prompt = answer.is_ok() && began.elapsed() < FIRST_OPENING_WAIT;
+                    *FAVOURITE.lock() = is_prompt.then(|| (target, agent.clone(), Instant::now()));
+                    return Some(answer);
+                }
+                Ok((_, Outcome::Probed(Ok(_)))) => is_probed = false,
+                Err(_) if !self.may_move_on => {}
+                Err(_) if !is_probed => {
+                    FAVOURITE.lock().take_if(|it| it.0 == target);
+                    probe(target.clone(), Some(agent.clone()), reporter.clone());
+                    is_probed = true;
+                }
+                Err(_) | Ok((_, Outcome::Probed(Err(_)))) => break,
+            }
+        }
+        self.may_move_on = false;
+        let search = self.reporter.clone();
+        in_background(move || {
+            let answer = heard.iter().find(|it| matches!(it.1, Outcome::Answered(_)));
+            drop(answer.map(|it| search.send(it)));
+        });
+        None
+    }
+}
+
+/// It asks for a node's root, since that does not count against an address's arrivals.
+fn probe(target: Target, agent: Option<Agent>, reporter: mpsc::Sender<Heard>) {
+    let mut awaited = AWAITED_PROBES.lock();
+    let waiting = awaited.entry(target.clone()).or_default();
+    waiting.push(reporter);
+    if waiting.len() > 1 {
+        return;
+    }
+    in_background(move || {
+        let (node, authority) = &target;
+        let agent = (agent.map_or_else(|| agent_for(authority.as_deref(), node), Ok))
+            .and_then(|agent| read(agent.get(url_at(node, "")).call(), node).map(|_| agent));
+        let waiting = AWAITED_PROBES.lock().remove(&target);
+        for reporter in waiting.into_iter().flatten() {
+            // Its match may have been made meanwhile.
+            drop(reporter.send((node.clone(), Outcome::Probed(agent.clone()))));
+        }
+    });
+}
+
+#[expect(
+    clippy::disallowed_methods,
+    reason = "a runtime that stops would wait for a task that blocks"
+)]
+fn in_background(work: impl FnOnce() + Send + 'static) {
+    thread::spawn(work);
 }
 
 /// If no given URL is that of a node with the match, they may be proxies, and the nodes' own out of reach.
