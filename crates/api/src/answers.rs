@@ -91,6 +91,12 @@ impl Api<'_> {
                 Effect::Returned(id, *position, Box::new(returns.clone()), value.clone());
             return self.effects.push(returned);
         }
+        if let Answer::Ran(outcome) = answer
+            && pending.match_key().is_some()
+            && pending.synced.is_none()
+        {
+            return self.on_unsynced_creation(pending, outcome.result.is_err());
+        }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
             (Err(error), _)

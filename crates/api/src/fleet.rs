@@ -30,7 +30,10 @@ impl Api<'_> {
             return Ok(Step::Respond(answer));
         }
         if !self.knows_the_fleet(pending) {
-            return Ok(self.await_fleet(ticket, pending));
+            return match self.unsynced_match_creation(pending) {
+                Some(it) => self.propose(WorldId::DIRECTORY, ticket, pending, it, Type::UNIT),
+                None => Ok(self.await_fleet(ticket, pending)),
+            };
         }
         let is_logged = matches!(pending.wait, Wait::Answer { .. } | Wait::Start(_));
         if !is_logged && let Some(change) = self.change_for(request, pending)? {

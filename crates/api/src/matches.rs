@@ -1,10 +1,12 @@
 //! Requests about templates and their matches. A request only has a match listed, and waits: the match's own primary
 //! fills it, so a request that is cut short leaves nothing half made.
 
+use rand::Rng;
 use reprise_actor::limits::MAX_TEMPLATE_BYTES;
 use reprise_actor::{FleetRequest, RequestKind, Ticket, ToReplicator};
 use reprise_directory::{self as directory, Match, Template, WorldRow};
-use reprise_types::input::Invocation;
+use reprise_types::input::{Action, Invocation};
+use reprise_types::probe::reached;
 use reprise_types::settings::MatchTerms;
 use reprise_types::{Error, ErrorCode, Features, WorldId, WorldNonce};
 use serde_json::{Value as Json, json};
@@ -97,6 +99,31 @@ impl Api<'_> {
             nonce,
             &lost,
         )))
+    }
+
+    /// What an administrator's request may log before this node's directory is up to date. The rule checks all that
+    /// [`match_creation`](Self::match_creation) does, and its answer brings the directory up to date.
+    pub(crate) fn unsynced_match_creation(&mut self, pending: &PendingRequest) -> Option<Action> {
+        let key = pending.match_key()?;
+        let is_new = matches!(pending.wait, Wait::Result) && pending.caller.is_owner();
+        if !is_new || self.host.route(WorldId::DIRECTORY).refusal().is_some() {
+            return None;
+        }
+        let nonce = self.random.random();
+        let creation = self.match_creation(pending, key, nonce).ok()?;
+        creation.map(Action::Invoke)
+    }
+
+    /// The directory has run a creation that was proposed unsynced. If it has refused, the request begins again.
+    pub(crate) fn on_unsynced_creation(&mut self, mut pending: PendingRequest, is_refused: bool) {
+        pending.synced = Some(WorldId::DIRECTORY);
+        if is_refused {
+            reached("node: a match is refused by a later directory");
+            pending.wait = Wait::Result;
+        }
+        // A repeat's answer must not be taken for that of the next input.
+        let ticket = self.host.issue_ticket();
+        self.proceed(ticket, pending);
     }
 
     fn check_template_size(&self, row: &WorldRow) -> Result<(), Error> {

@@ -66,7 +66,8 @@ struct Round {
     position: Position,
     directory: Option<UnauditedDirectory>,
     outside: Option<Arc<Outside>>,
-    /// Whether the world had something for the outside that it had not at the round before.
+    /// Whether the world had something for the outside that it had not at the round before, or is a directory that
+    /// had changed.
     has_news: bool,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
@@ -218,11 +219,13 @@ impl Checks {
         self.rounds
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
         let news = world.outside().news();
+        let has_moved = self.checked() < Some(world.position());
         self.rounds.push_back(Round {
             position: world.position(),
             directory: world.is_directory().then(|| UnauditedDirectory::of(world)),
             outside: (news > 0).then(|| world.outside().clone()),
-            has_news: std::mem::replace(&mut self.checked_news, news) < news,
+            has_news: std::mem::replace(&mut self.checked_news, news) < news
+                || world.is_directory() && has_moved,
             own,
             testimony: BTreeMap::new(),
         });

@@ -276,7 +276,8 @@ impl Group {
         let rank = place.map_or(0, |place| {
             (place as u64 + self.settings.rotation) % voters.count() as u64
         });
-        self.settings.retry * rank as u32 / 4 + self.reluctance() + self.wait_for_a_call()
+        let rank = rank as u32 + 4 * u32::from(self.awaits_first_election());
+        self.settings.retry * rank / 4 + self.reluctance() + self.wait_for_a_call()
     }
 
     fn timeout(&self, host: &mut impl Host) -> Duration {

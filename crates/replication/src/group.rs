@@ -381,8 +381,10 @@ impl Group {
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 self.note_vote(from, &message);
-                // Raft would be content with a majority.
-                if self.is_forced() {
+                // Raft would be content with a majority. And a founder's vote may come before our own is durable.
+                if self.is_forced()
+                    || self.awaits_first_election() && !self.has_flushed_hard_state(host)
+                {
                     return;
                 }
             }

@@ -20,6 +20,7 @@
 //! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 //! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
 //! | 9 | Append entries and count acknowledgements without the crate's messages and batches, while nothing is out of the ordinary | Those cost more than all else that a small world's entry needs | `express/` |
+//! | 10 | Answer a new group's first request for a vote before it has come, and stream to logs that are known to be empty | Players wait for a new match | `founding.rs` |
 
 mod backoff;
 mod block_queue;
@@ -28,6 +29,7 @@ mod distrust;
 mod election;
 mod express;
 mod forced;
+mod founding;
 mod group;
 mod host;
 mod log;
@@ -47,6 +49,7 @@ mod uncommitted;
 mod validation;
 
 pub use express::{Item, Logged, Outcome, Row};
+pub use founding::first_candidate;
 pub use group::{Group, Need};
 pub use host::{Host, Settings};
 pub use log::Log;

@@ -81,6 +81,7 @@ impl Group {
         self.admit_learners();
         self.pace_laggards();
         self.stream_to_predecessor(host);
+        self.stream_to_founders();
         self.count_held_acknowledgements();
         self.count_stand_in_acknowledgements(host);
         self.send_heartbeats(host);

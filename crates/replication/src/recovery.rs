@@ -243,7 +243,9 @@ impl Group {
             self.raft.raft.become_follower(before, INVALID_ID);
             self.raft.raft.campaign(CAMPAIGN_ELECTION);
         } else if self.has_flushed_hard_state(host) {
-            reached("replication: stand-ins elect a primary");
+            if votes.values().any(|it| !self.is_voter(it.id())) {
+                reached("replication: stand-ins elect a primary");
+            }
             self.counts.note_support(self.epoch());
             self.raft.raft.become_leader();
             self.raft.raft.bcast_append();

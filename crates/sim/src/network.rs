@@ -219,6 +219,10 @@ impl Network {
         })
     }
 
+    pub(crate) fn set_weather(&mut self, weather: Weather) {
+        self.weather = weather;
+    }
+
     /// From here on, messages on links that are not cut arrive once, in order and promptly.
     pub(crate) fn calm(&mut self) {
         self.weather = Weather::fair(self.weather.delay);

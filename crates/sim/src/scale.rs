@@ -113,7 +113,9 @@ impl Simulation {
             Ok(it.life(NodeId(it.settings.nodes)).is_some() && rows.all(|it| it.sighting.is_up))
         })?;
 
+        // Where the played worlds are decides which links are busy, and must not depend on how many others there are.
         self.admit_clients(Duration::ZERO);
+        self.run_until("the played worlds to be made", |it| Ok(it.is_set_up()))?;
         let quiet = (self.settings.worlds..worlds).map(|number| format!("quiet-{number}"));
         let mut missing: Vec<_> = quiet.collect();
         self.run_until("the worlds to be made", |it| {
@@ -122,7 +124,7 @@ impl Simulation {
                 it.give_order(FleetRequest::CreateWorld, name.clone());
             }
             it.run_for(GLANCE * 10)?;
-            Ok(missing.is_empty() && it.is_set_up())
+            Ok(missing.is_empty())
         })?;
         self.run_until("the fleet to settle", |it| {
             Ok(it.owed_to_operator().is_none())

@@ -26,6 +26,12 @@ impl Beginner {
         self.has_begun
     }
 
+    /// Whether this copy is the first primary that its world has had, so that the log holds only what it has put there.
+    pub(crate) fn is_first(&self, group: &Group) -> bool {
+        // A primary's first entry is empty.
+        group.is_primary() && self.reign == (group.epoch(), LogIndex(1))
+    }
+
     /// Logs the beginning if that is owed, and says whether other inputs may follow.
     /// `is_loading` says whether the copy may yet find a state on its own disk.
     pub(crate) fn advance(
@@ -69,7 +75,8 @@ impl Beginner {
         let agreed = &context.host.agreed_directory;
         let is_listed = row.is_some() && directory::world(agreed.tables(), context.world).is_some();
         // An executor that is replaying soon shows that its world is not new.
-        let is_replaying = delivery.is_running() && progress.index < self.reign.1;
+        let is_replaying =
+            delivery.is_running() && progress.index < self.reign.1 && !self.is_first(group);
         if may_be_new && progress.era >= era && (is_replaying || !is_listed) {
             return false;
         }

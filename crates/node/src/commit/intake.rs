@@ -22,6 +22,7 @@ use super::in_flight_inputs::InFlightInputs;
 use super::issued_tokens::UncheckedInputs;
 use super::pace::Pace;
 use super::scheduling::{Ready, Scheduling};
+use super::verdicts::Verdicts;
 use crate::commit::scheduler::Grant;
 use crate::host::context::Context;
 use crate::limits::{
@@ -44,6 +45,8 @@ pub(crate) struct Intake {
     scheduling: Option<Scheduling>,
     pace: Pace,
     pub(super) company: Company,
+    /// Only the directory's primary has any.
+    verdicts: Option<Box<Verdicts>>,
 }
 
 impl Intake {
@@ -70,6 +73,7 @@ impl Intake {
         self.unchecked.clear();
         self.deferred.clear();
         self.scheduling = None;
+        self.verdicts = None;
     }
 
     pub(crate) fn has_inputs(&self) -> bool {
@@ -187,6 +191,12 @@ impl Intake {
         if !has_work && self.checks.is_empty() {
             return false;
         }
+        if context.world == WorldId::DIRECTORY && group.is_primary() {
+            let verdicts = self.verdicts.get_or_insert_default();
+            if !has_work && verdicts.may_wait(&self.checks, &delivery.progress().checks, context) {
+                return false;
+            }
+        }
         if self.company.is_sought(group, delivery.progress(), context) {
             let do_checks_wait =
                 self.checks.is_empty() || self.company.is_awaited_by(&self.checks, context);
@@ -203,7 +213,7 @@ impl Intake {
                 return false;
             }
         }
-        self.is_due(context)
+        self.is_due(group, context)
     }
 
     fn forward(&mut self, primary: NodeId, context: &mut Context<'_>) {
@@ -258,6 +268,9 @@ impl Intake {
         }
         scheduling.decide(&mut ready, delivery, context);
 
+        if let Some(verdicts) = &mut self.verdicts {
+            verdicts.on_logged(&self.checks, &delivery.progress().checks);
+        }
         let (mut has_room, mut first) = (true, None);
         loop {
             if ready.is_empty() {
@@ -288,8 +301,8 @@ impl Intake {
     }
 
     /// Whether the gap since the last batch has passed. If so, the next gap begins.
-    fn is_due(&mut self, context: &mut Context<'_>) -> bool {
-        let (waiting, gap) = (self.inputs.len(), entry_gap(context));
+    fn is_due(&mut self, group: &Group, context: &mut Context<'_>) -> bool {
+        let (waiting, gap) = (self.inputs.len(), entry_gap(group, context));
         let begun = self.pace.begin_batch(waiting, gap, context.now());
         begun.map_err(|wait| context.wake_after(wait)).is_ok()
     }
@@ -320,9 +333,9 @@ fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Proposal> {
 
 /// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary
 /// sends in a second the same in a fleet of any size.
-fn entry_gap(context: &Context<'_>) -> Duration {
+fn entry_gap(group: &Group, context: &Context<'_>) -> Duration {
     match context.world {
-        WorldId::DIRECTORY => {
+        WorldId::DIRECTORY if group.is_primary() => {
             context.tuning().entry_gap * context.host.peers.linked().len().max(1) as u32
         }
         _ => context.tuning().entry_gap,

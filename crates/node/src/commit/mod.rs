@@ -25,3 +25,4 @@ pub(crate) mod system_inputs;
 pub(crate) mod ticks;
 pub(crate) mod time;
 pub(crate) mod upgrades;
+mod verdicts;

@@ -1,4 +1,5 @@
-//! Comparing hashes at once, and not at the usual interval, while an outbox or a receipt waits for that.
+//! Comparing hashes at once, and not at the usual interval, while an outbox or a receipt waits for that. So does every
+//! change to the directory, since nodes act only on one that is agreed.
 //!
 //! A world that has just sent something is likely to again. So its primary puts a round in the very entries
 //! that hold its inputs, which saves each message a commit. `journal/decisions/outbox.md` has the figures.
@@ -8,8 +9,9 @@ use std::collections::VecDeque;
 use reprise_actor::Progress;
 use reprise_replication::Group;
 use reprise_types::input::Check;
-use reprise_types::{LogIndex, Moment};
+use reprise_types::{LogIndex, Moment, WorldId};
 
+use crate::host::context::Context;
 use crate::limits::{
     EAGER_ROUND_GAP, EAGER_ROUNDS_FOR, MAX_EAGER_ROUNDS, MAX_PROMPT_ROUNDS, PROMPT_ATTESTER_LAG,
 };
@@ -32,10 +34,12 @@ impl PromptRounds {
         group: &Group,
         progress: &Progress,
         has_inputs: bool,
-        now: Moment,
+        context: &Context<'_>,
     ) -> bool {
-        let is_awaited = progress.awaits_agreement();
-        if !group.is_primary() || !is_awaited && now >= self.eager_until {
+        let (now, is_directory) = (context.now(), context.world == WorldId::DIRECTORY);
+        let is_unchecked = |at| is_directory && at < Some(progress.position);
+        let is_awaited = progress.awaits_agreement() || is_unchecked(progress.checks.agreed);
+        if !group.is_primary() || !is_awaited && !is_directory && now >= self.eager_until {
             self.open.clear();
             return false;
         }
@@ -50,8 +54,9 @@ impl PromptRounds {
         self.open.retain(|&it| it > settled);
 
         let last = self.open.back().copied().unwrap_or_default();
-        let is_needed =
-            progress.outside.news() > progress.checks.checked_news && last <= progress.index;
+        let has_news = progress.outside.news() > progress.checks.checked_news
+            || is_unchecked(progress.checks.checked) && progress.index >= group.commit();
+        let is_needed = has_news && last <= progress.index;
         let is_eager = has_inputs && now >= self.eager_from && last <= group.last_index();
         let is_due = is_needed && self.open.len() < MAX_PROMPT_ROUNDS
             || is_eager && self.open.len() < MAX_EAGER_ROUNDS;

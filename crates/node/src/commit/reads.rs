@@ -169,9 +169,23 @@ impl Reads {
         }
         // Raft drops every question until the primary has committed an entry of its own.
         let epoch = group.log().at(group.commit()).map(|it| it.epoch);
-        if std::mem::replace(&mut self.committed_in, epoch) != epoch {
+        let before = std::mem::replace(&mut self.committed_in, epoch);
+        if before != epoch {
             self.asking.reset();
             self.unanswered_since = None;
+        }
+        // The primary that has just made a world's first commit has nothing to catch up with.
+        if (before, epoch) == (Some(Epoch(0)), Some(Epoch(1)))
+            && group.epoch() == Epoch(1)
+            && group.is_primary()
+        {
+            let is_service = |it: &(u64, Reader)| matches!(it.1, Reader::Service);
+            let place = self.waiting.iter().position(is_service);
+            let service = place.and_then(|it| self.waiting.remove(it));
+            (self.granted).extend(service.map(|(_, reader)| (group.commit(), reader)));
+            if self.waiting.is_empty() {
+                return;
+            }
         }
         // All of a node's copies catch up at once, and their repeats would keep a busy primary from answering any.
         let retry = context.tuning().peer_retry;

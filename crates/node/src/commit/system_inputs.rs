@@ -59,16 +59,17 @@ impl SystemInputs {
         }
         let progress = delivery.progress();
         self.ticker.follow(progress, group, context);
-        let is_prompt =
-            self.prompt_rounds
-                .is_due(group, progress, intake.has_inputs(), context.now());
+        let is_prompt = (self.prompt_rounds).is_due(group, progress, intake.has_inputs(), context);
         let is_due = is_prompt || self.is_round_due(group, progress, &mut intake.company, context);
         let round = is_due.then_some(Check::Round);
-        let checks = round
-            .into_iter()
-            .chain(self.attestation(progress, group, context));
-        let checks = checks.chain(self.prompt_rounds.attestations(progress, group.commit()));
-        intake.add(Vec::new(), checks.collect());
+        let mut checks = Vec::from_iter(round);
+        // Every node replays the directory, and its log must not grow with each of them.
+        if context.world != WorldId::DIRECTORY || context.votes() {
+            let prompt = self.prompt_rounds.attestations(progress, group.commit());
+            checks.extend(self.attestation(progress, &prompt, group, context));
+            checks.extend(prompt);
+        }
+        intake.add(Vec::new(), checks);
 
         if group.is_primary() && !progress.checks.is_disputed {
             self.lead(group, delivery, intake, context);
@@ -141,12 +142,6 @@ impl SystemInputs {
             WorldId::DIRECTORY => least,
             _ => context.tuning().check_interval.max(least),
         };
-        // Once the last round is agreed, the next cannot get in its way.
-        let is_settled =
-            progress.checks.agreed.is_some() && progress.checks.agreed >= self.round_at;
-        if context.world == WorldId::DIRECTORY && is_wanted && is_settled {
-            self.rounds.reset();
-        }
         let has_last_run = self.round_epoch == group.epoch()
             && progress.checks.checked >= self.round_at.max(Some(Position(0)));
         let changed_at = self.changed_at.take().unwrap_or(context.now());
@@ -184,12 +179,11 @@ impl SystemInputs {
     fn attestation(
         &mut self,
         progress: &Progress,
+        prompt: &[Check],
         group: &Group,
         context: &mut Context<'_>,
     ) -> Option<Check> {
-        // Every node replays the directory, and its log must not grow with each of them.
-        let is_heard = context.world != WorldId::DIRECTORY || context.votes();
-        let owed = progress.checks.owed.as_ref().filter(|_| is_heard)?;
+        let owed = progress.checks.owed.as_ref()?;
         // A copy that is replaying passes many rounds, and only its latest matters.
         let is_new = owed.round != self.attested.0;
         // The last one may be among the entries that a standby replica has left for later, or wait for company.
@@ -209,7 +203,7 @@ impl SystemInputs {
         }
         self.attested = (owed.round, context.now());
         context.wake_after(retry);
-        Some(Check::Attest(owed.clone()))
+        Some(Check::Attest(owed.clone())).filter(|it| !prompt.contains(it))
     }
 
     fn lead(

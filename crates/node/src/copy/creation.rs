@@ -52,6 +52,7 @@ impl WorldCopy {
         };
         self.group = start_group(log, context);
         context.configuration = configuration;
+        (self.group).found(context.host.is_willing_to_lead(), context);
     }
 
     /// The copy becomes a new incarnation, since it forgets what it acknowledged. So the world counts it as

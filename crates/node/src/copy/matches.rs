@@ -1,29 +1,21 @@
-//! A copy's part in matches: filling one from its template, lending a template, and ending one that is empty.
-//!
-//! A match's primary asks a voter of the template for the steps of a restore, and logs them. Any primary that finds
-//! its match without a module starts again, which is safe: the first step forgets an earlier attempt, and a world
-//! that has opened refuses every step.
+//! A copy's part in matches: lending a template, having a match [filled](super::filling), and ending one that is empty.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_actor::{Pending, Report, ToExecutor};
-use reprise_directory::{Match, is_overdue, match_quota, set_overdue};
+use reprise_actor::{Pending, ToExecutor};
+use reprise_directory::{Match, is_overdue, set_overdue};
 use reprise_limits::Retry;
-use reprise_types::input::{Action, Input};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Features, LogIndex, Moment, NodeId, WorldId};
 
 use super::WorldCopy;
-use crate::commit::intake::stamp;
+use super::filling::{Filler, Steps};
 use crate::copy::ending::Debt;
 use crate::host::context::Context;
 use crate::host::directory_news::Subject;
-use crate::host::requests::HostRequest;
 use crate::limits::MAX_TEMPLATE_LOANS;
 use crate::peers::message::Message;
-
-type Steps = Result<Vec<Action>, String>;
 
 #[derive(Default)]
 pub(super) struct Matches {
@@ -33,10 +25,9 @@ pub(super) struct Matches {
     awaits_template: bool,
     /// Whether the directory has said either way. A restarted copy runs before it has.
     is_listed: bool,
-    /// The epoch in which this copy last led it, and how far it has come with filling it.
-    filling: (Epoch, Filling),
-    /// How often it has asked for the template. Each time it asks another voter.
-    attempts: u32,
+    pub(super) filler: Filler,
+    /// The epoch in which this copy last led it.
+    reign: Option<Epoch>,
     /// Since when no copy has had a player or a request, as far as this primary knows.
     empty_since: Option<Moment>,
     /// When its time ran out, if it has, and has not been used since.
@@ -48,19 +39,6 @@ pub(super) struct Matches {
     awaited_until: Option<Moment>,
     /// The matches that are waiting for this world's rows, each with its primary and when that gives up.
     loans: BTreeMap<WorldId, (NodeId, Moment, Pending<Steps>)>,
-}
-
-#[derive(Default)]
-enum Filling {
-    #[default]
-    NotBegun,
-    /// It waits for this node until then.
-    Asked(NodeId, Moment),
-    Logging(VecDeque<Input>),
-    /// The last step is in this entry.
-    Logged(LogIndex),
-    /// The world had no room for the rows. It tries again then.
-    Refused(Moment),
 }
 
 impl Matches {
@@ -116,48 +94,12 @@ impl Matches {
     pub(super) fn is_match(&self) -> bool {
         self.row.is_some()
     }
-
-    pub(super) fn on_template(&mut self, from: NodeId, steps: Steps, context: &mut Context<'_>) {
-        match (&self.filling.1, steps) {
-            (&Filling::Asked(lender, _), Ok(steps)) if lender == from => {
-                let steps = with_own_quota(steps, context);
-                let inputs = steps.into_iter().map(|it| context.own_input(it));
-                self.filling.1 = Filling::Logging(inputs.collect());
-            }
-            (&Filling::Asked(lender, _), Err(problem)) if lender == from => {
-                report(problem, context)
-            }
-            _ => {}
-        }
-    }
-
-    fn ask(&mut self, template: WorldId, context: &mut Context<'_>) {
-        let own = context.config().node;
-        context.request(HostRequest::LinkToVoters(template));
-        let mut voters = context.host.likely_voters(template);
-        voters.retain(|&it| context.host.peers.is_up(it));
-        let first = voters
-            .iter()
-            .position(|&it| it == own)
-            .unwrap_or(context.world.0 as usize);
-        let place = (first + self.attempts as usize).checked_rem(voters.len());
-        let Some(lender) = place.map(|it| voters[it]) else {
-            // A link that comes up gives it a turn sooner.
-            context.wake_after(context.tuning().input_retry);
-            return self.filling.1 = Filling::NotBegun;
-        };
-
-        // The wait grows, so that a slow link is given the time that a large template takes.
-        self.attempts = self.attempts.saturating_add(1);
-        let until = context.wake_after(context.tuning().input_retry * 2 * self.attempts.min(60));
-        self.filling.1 = Filling::Asked(lender, until);
-        context.send_to_world(lender, template, Message::WantTemplate(context.world));
-    }
 }
 
 impl WorldCopy {
     /// The directory lists the world, as a match or not. Returns whether the copy needs a turn.
     pub(crate) fn on_match_listed(&mut self, row: Option<Match>, awaits_template: bool) -> bool {
+        (self.matches.filler).on_listed(row.as_ref().filter(|_| awaits_template));
         (self.matches.row, self.matches.awaits_template) = (row, awaits_template);
         !std::mem::replace(&mut self.matches.is_listed, true)
     }
@@ -178,7 +120,7 @@ impl WorldCopy {
 
     /// Whether it leads a match that has just had no room for its template's rows.
     pub(crate) fn is_unfillable(&self) -> bool {
-        matches!(self.matches.filling.1, Filling::Refused(_))
+        self.matches.filler.is_refused()
     }
 
     /// Someone has asked for this world and will soon enter it. A match must be awake to say that it is filled.
@@ -216,6 +158,7 @@ impl WorldCopy {
 
         self.matches.tell_of_requests(self.group.primary(), context);
 
+        self.fetch_template_early(context);
         let Some(Match {
             template,
             expire_after_s,
@@ -224,20 +167,15 @@ impl WorldCopy {
         else {
             return;
         };
-        if !self.group.is_primary()
-            || self.fence.has_ended()
-            || self.matches.filling.0 != self.group.epoch()
-        {
-            self.matches.filling = (self.group.epoch(), Filling::NotBegun);
+        let leads = self.group.is_primary() && !self.fence.has_ended();
+        let reign = leads.then(|| self.group.epoch());
+        if std::mem::replace(&mut self.matches.reign, reign) != reign || !leads {
             self.matches.empty_since = None;
         }
+        self.matches.filler.follow(reign);
         // The first primary is sure to need the template, which can be on its way while the world begins.
-        let is_first = self.group.is_primary() && self.group.commit() == LogIndex(0);
-        if is_first
-            && self.matches.awaits_template
-            && matches!(self.matches.filling.1, Filling::NotBegun)
-        {
-            self.matches.ask(template, context);
+        if leads && self.group.commit() == LogIndex(0) && self.matches.awaits_template {
+            self.matches.filler.ask_once(template, context);
         }
         self.matches.due_at = self
             .fence
@@ -249,7 +187,8 @@ impl WorldCopy {
                 && self.beginner.has_begun()
                 && self.matches.awaits_template
             {
-                self.fill(template, context);
+                let executed = self.delivery.progress().index;
+                (self.matches.filler).advance(template, executed, &mut self.group, context);
             }
             self.expire(Duration::from_secs(expire_after_s.into()), context);
         } else {
@@ -260,46 +199,30 @@ impl WorldCopy {
         }
     }
 
-    fn fill(&mut self, template: WorldId, context: &mut Context<'_>) {
-        match &mut self.matches.filling.1 {
-            Filling::Asked(_, until) | Filling::Refused(until) if !context.has_come(*until) => {}
-            Filling::NotBegun | Filling::Asked(..) | Filling::Refused(_) => {
-                self.matches.ask(template, context)
-            }
-            Filling::Logging(steps) => {
-                while let Some(step) = steps.front()
-                    && self
-                        .group
-                        .propose(stamp(vec![step.clone()], Vec::new(), context))
-                {
-                    steps.pop_front();
-                    context.again();
-                }
-                if steps.is_empty() {
-                    reached("node: a match is filled from its template");
-                    self.matches.filling.1 = Filling::Logged(self.group.last_index());
-                }
-            }
-            Filling::Logged(last) if self.delivery.progress().index < *last => {}
-            Filling::Logged(_) => {
-                report(
-                    "this world has refused its rows, as when they are over its quota".to_owned(),
-                    context,
-                );
-                let until = context.wake_after(context.tuning().request_timeout);
-                self.matches.filling.1 = Filling::Refused(until);
-            }
+    /// Only the founder that stands first does, until it is known who leads.
+    fn fetch_template_early(&mut self, context: &mut Context<'_>) {
+        let is_undecided = self.group.epoch() <= Epoch(1) && self.group.last_index() == LogIndex(0);
+        match is_undecided {
+            true => (self.matches.filler).ask_early(self.group.life(), context),
+            false => self.matches.filler.on_election(&self.group),
+        }
+    }
+
+    /// Logs the template's steps, once they have come and the world is known to lack them.
+    pub(super) fn log_template(&mut self, context: &mut Context<'_>) {
+        if self.matches.filler.has_steps()
+            && self.matches.awaits_template
+            && !self.delivery.progress().is_published
+            && (self.is_serving() || self.beginner.is_first(&self.group))
+        {
+            self.matches.filler.log(&mut self.group, context);
         }
     }
 
     /// The time counts only while this copy leads and serves, so an outage costs no match its players.
     fn expire(&mut self, after: Duration, context: &mut Context<'_>) {
         let progress = self.delivery.progress();
-        let has_just_opened = progress.is_published
-            && !matches!(
-                std::mem::take(&mut self.matches.filling.1),
-                Filling::NotBegun
-            );
+        let has_just_opened = progress.is_published && self.matches.filler.finish();
         let has_players = !progress.processes.is_empty() || progress.has_departures;
         if after.is_zero() || has_just_opened || has_players {
             self.matches.empty_since = None;
@@ -354,23 +277,4 @@ impl WorldCopy {
             || self.matches.is_match() && !outside.outbox.is_settled() && !outside.is_fork();
         progress.upgrade.is_some() || has_outbox || self.courier.owes_receipts()
     }
-}
-
-/// A match sheds no quota that an ordinary world of its name and creator would have.
-fn with_own_quota(mut steps: Vec<Action>, context: &Context<'_>) -> Vec<Action> {
-    let templates = steps.iter().find_map(|step| match step {
-        &Action::SetQuota(bytes) => bytes,
-        _ => None,
-    });
-    let quota = match_quota(context.host.directory.tables(), context.world, templates);
-    if quota != templates {
-        steps.retain(|it| !matches!(it, Action::SetQuota(_)));
-        steps.insert(0, Action::SetQuota(quota));
-    }
-    steps
-}
-
-fn report(problem: String, context: &mut Context<'_>) {
-    let world = context.world;
-    context.report(Report::TemplateFailed { world, problem });
 }

@@ -69,7 +69,7 @@ impl WorldCopy {
             | Message::Abandoning(_) => {}
             Message::Outside(mail) => self.on_mail(from, mail, context),
             Message::WantTemplate(by) => self.on_template_wanted(from, by, context),
-            Message::Template(steps) => self.matches.on_template(from, steps, context),
+            Message::Template(steps) => self.matches.filler.on_template(from, steps, context),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.apply_lag.on_lagging(from, is_swamped, context),
             Message::StandingWait(wait) => {
@@ -101,7 +101,8 @@ impl WorldCopy {
     /// Hash checks alone show no client at the replica that has forwarded them.
     fn note_forwarded(&mut self, from: NodeId, has_client: bool, context: &mut Context<'_>) {
         if context.world == WorldId::DIRECTORY {
-            context.shard.common().directory_batches.on_forwarded(from);
+            let entry = reprise_types::LogIndex(self.group.last_index().0 + 1);
+            (context.shard.common().directory_batches).on_forwarded(from, entry);
         }
         let now = context.now();
         self.turns.want_inputs_moved(now);

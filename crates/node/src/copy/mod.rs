@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod ending;
 pub(crate) mod express;
 mod extent;
+pub(crate) mod filling;
 mod handover;
 pub(crate) mod holding;
 pub(crate) mod lifecycle;
@@ -615,7 +616,9 @@ impl WorldCopy {
                 self.intake.add(vec![doubt.into()], Vec::new());
             }
             self.intake.submit(group, &self.delivery, context);
+            self.log_template(context);
         }
+        let group = &mut self.group;
         self.removed_copies.forget_the_departed(group, context);
         if self.service.is_serving() {
             self.removed_copies.lead(group, &self.delivery, context);

@@ -67,6 +67,11 @@ impl WorldCopy {
         self.delivery.progress().agreed_directory.as_ref()
     }
 
+    /// The entry of the last round in which a majority had its hashes.
+    pub(crate) fn agreed_round(&self) -> LogIndex {
+        self.delivery.progress().checks.agreed_round
+    }
+
     pub(crate) fn primary(&self) -> Option<NodeId> {
         self.group.primary()
     }

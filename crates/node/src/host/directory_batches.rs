@@ -1,11 +1,12 @@
 //! A busy directory's primary sends its log in batches to the nodes that are not waiting for it.
 //!
-//! Every node replays the directory, and one match takes about fourteen messages to each. Most nodes have no part in
+//! Every node replays the directory, and one match takes about ten messages to each. Most nodes have no part in
 //! that match. So a node that does not vote is sent only so many messages at once. Further ones are merged, and go
 //! after `Tuning::check_interval`, or as soon as the node needs them:
 //!
 //! - before the answer to any question of its own, such as a read;
 //! - when the voters have agreed on a change that concerns it, or on an input that it has forwarded;
+//! - when a match is listed whose first primary it is to have, and which can then fetch its template;
 //! - when they have agreed on a new world, whose name it may still take for a deleted one's.
 //!
 //! No promise depends on this, since any node's directory may be behind. `journal/decisions/what-a-match-costs.md` has the figures.
@@ -15,12 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_actor::Tuning;
 use reprise_replication::Message;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::limits::DIRECTORY_BURST_MESSAGES;
-
-/// A round may be under way when an input comes, and the one after it covers the input.
-const ROUNDS_TO_COVER_AN_INPUT: u8 = 2;
 
 #[derive(Default)]
 pub(crate) struct DirectoryBatches {
@@ -38,8 +36,8 @@ struct Learner {
     held: Option<Message>,
     /// Each message that it is sent unasked takes one interval, and a burst may run so many ahead of the clock.
     paid_until: Moment,
-    /// How many more of the voters' agreements it is to be told of at once.
-    awaited_rounds: u8,
+    /// The first and the last entry that may hold an input which it has forwarded, and which is not yet agreed.
+    awaited: Option<(LogIndex, LogIndex)>,
 }
 
 impl Learner {
@@ -90,13 +88,15 @@ impl DirectoryBatches {
         }
     }
 
-    fn release(&mut self, node: NodeId) {
+    pub(crate) fn release(&mut self, node: NodeId) {
         let held = self.learners.get_mut(&node).and_then(|it| it.held.take());
         self.released.extend(held.map(|it| (node, it)));
     }
 
-    pub(crate) fn on_forwarded(&mut self, from: NodeId) {
-        self.learners.entry(from).or_default().awaited_rounds = ROUNDS_TO_COVER_AN_INPUT;
+    /// The input will be in that entry, or a later one.
+    pub(crate) fn on_forwarded(&mut self, from: NodeId, entry: LogIndex) {
+        let awaited = &mut self.learners.entry(from).or_default().awaited;
+        *awaited = Some((awaited.map_or(entry, |it| it.0.min(entry)), entry));
     }
 
     /// The node has a new process, or is no longer linked. It starts with a whole burst.
@@ -118,14 +118,14 @@ impl DirectoryBatches {
         !self.freed_names.is_disjoint(taken)
     }
 
-    /// The voters have agreed on a later directory.
-    pub(crate) fn on_agreed(&mut self, is_concerned: impl Fn(NodeId) -> bool) {
+    /// The voters have agreed on a later directory, as it was at the entry `round`.
+    pub(crate) fn on_agreed(&mut self, round: LogIndex, is_concerned: impl Fn(NodeId) -> bool) {
         for (&node, learner) in &mut self.learners {
-            if learner.awaited_rounds > 0 || is_concerned(node) {
+            if learner.awaited.is_some_and(|it| it.0 <= round) || is_concerned(node) {
                 self.released
                     .extend(learner.held.take().map(|it| (node, it)));
             }
-            learner.awaited_rounds = learner.awaited_rounds.saturating_sub(1);
+            learner.awaited.take_if(|it| it.1 <= round);
         }
     }
 

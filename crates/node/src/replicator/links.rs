@@ -385,7 +385,9 @@ impl Replicator {
             let copy = self.copies.get_mut(&world);
             let is_news = copy.is_some_and(|it| it.on_played_elsewhere());
             self.woken.extend(is_news.then_some(world));
-        } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
+        } else if (self.copies.get(&world))
+            .is_some_and(|copy| copy.is_held() || matches!(message, Message::Template(_)))
+        {
             self.wake(world, message.is_routine());
             self.lend_turn(world, now, effects, |copy, context| {
                 copy.on_message(from, message, context);

@@ -15,6 +15,7 @@ use reprise_types::{Moment, Position, WorldId};
 use reprise_wal::{DeletedRun, RecordBody, WorldLog};
 
 use crate::copy::WorldCopy;
+use crate::copy::filling::awaited_match;
 use crate::copy::lifecycle::Lifecycle;
 use crate::fleet::FleetEvent;
 use crate::limits::RUNS_PER_DELETION;
@@ -59,6 +60,7 @@ impl Replicator {
             if self.placement.fresh_from.is_some() {
                 let changed = self.host.directory.changed_worlds(&old);
                 self.add_copies(&changed, now, effects);
+                self.release_batches_for_matches(&changed, &old);
             }
         }
     }
@@ -136,10 +138,25 @@ impl Replicator {
             .on_names(freed, &taken);
         let nodes = nodes.filter(|_| old.revision() == agreed.revision() && !has_namesake);
         let is_concerned = |node| nodes.as_ref().is_none_or(|it| it.contains(&node));
-        self.shard
-            .common()
-            .directory_batches
-            .on_agreed(is_concerned);
+        let round = self.directory_copy().agreed_round();
+        (self.shard.common().directory_batches).on_agreed(round, is_concerned);
+    }
+
+    /// The node that is to lead a new match fetches its template while the directory is being agreed.
+    fn release_batches_for_matches(
+        &mut self,
+        changed: &BTreeSet<WorldId>,
+        old: &DirectorySnapshot,
+    ) {
+        if self.directory_copy().primary() != Some(self.host.process.config.node) {
+            return;
+        }
+        let is_new = |&&world: &&WorldId| directory::world(old.tables(), world).is_none();
+        for &world in changed.iter().filter(is_new) {
+            if let Some((_, first)) = awaited_match(self.host.directory.tables(), world) {
+                self.shard.common().directory_batches.release(first.node);
+            }
+        }
     }
 
     /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to

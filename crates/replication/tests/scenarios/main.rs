@@ -6,6 +6,7 @@ mod commits;
 mod elections;
 mod flips;
 mod forced;
+mod founding;
 mod growth;
 mod histories;
 mod hostile;

@@ -15,7 +15,7 @@ const LEAST_SHARE_OF_EXPIRY: f64 = 0.9;
 #[derive(Default)]
 pub(crate) struct Matches {
     /// The worlds that were templates when the operator asked for a match of them.
-    pub(super) templates: BTreeSet<WorldId>,
+    pub(crate) templates: BTreeSet<WorldId>,
     /// Since when each match has been as it is, and how that is.
     stages: BTreeMap<WorldId, (Moment, Stage)>,
     /// The matches that had been empty for long enough when they logged their end.

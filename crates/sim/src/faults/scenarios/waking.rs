@@ -246,7 +246,7 @@ impl Simulation {
 
     /// The sender is awake until its message has an outcome, and the nodes have room for it or the receiver.
     pub(super) fn sender_makes_room_for_its_receiver(&mut self) -> Checked {
-        let [_, _, receiver] = self.crowd_sleeping_worlds()?;
+        let [sender, _, receiver] = self.crowd_sleeping_worlds()?;
         self.run_for(ms(60_000))?;
         self.until("upkeep to end", |it| it.is_asleep_everywhere(receiver))?;
         let has_sent = |it: &Self| {
@@ -259,10 +259,11 @@ impl Simulation {
                 self.run_for(ms(500))?;
             }
         }
+        // A replica may be sent the message before it has woken the sender, and then has room already.
+        let mut full = Vec::from_iter(self.settings.node_ids());
+        full.retain(|&node| self.copy(node, sender).is_some());
         self.until("the receiver to be loaded", |it| {
-            it.settings
-                .node_ids()
-                .any(|node| it.copy(node, receiver).is_some())
+            full.iter().any(|&node| it.copy(node, receiver).is_some())
         })
     }
 
