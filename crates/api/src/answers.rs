@@ -60,9 +60,8 @@ impl Api<'_> {
         else {
             return;
         };
-        self.host
-            .route(from)
-            .on_answer(self.now.since(*proposed_at));
+        let waited = self.now.since(*proposed_at);
+        self.host.route(from).on_answer(waited);
         // Only a call has a value, whatever a receipt that came with a restore may say.
         let is_call = matches!(pending.kind, RequestKind::Call { .. });
         if let (true, Some(None), Answer::Ran(it)) = (is_call, recalled, answer) {
@@ -91,12 +90,6 @@ impl Api<'_> {
                 Effect::Returned(id, *position, Box::new(returns.clone()), value.clone());
             return self.effects.push(returned);
         }
-        if let Answer::Ran(outcome) = answer
-            && pending.match_key().is_some()
-            && pending.synced.is_none()
-        {
-            return self.on_unsynced_creation(pending, outcome.result.is_err());
-        }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
             (Err(error), _)
@@ -104,6 +97,9 @@ impl Api<'_> {
                     && *is_repeated =>
             {
                 self.fail(pending.requester, in_doubt(error));
+            }
+            (result, WorldId::DIRECTORY) if pending.is_unsynced_creation(answer) => {
+                self.on_unsynced_creation(pending, result.is_err());
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, pending),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {

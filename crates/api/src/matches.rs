@@ -8,7 +8,7 @@ use reprise_directory::{self as directory, Match, Template, WorldRow};
 use reprise_types::input::{Action, Invocation};
 use reprise_types::probe::reached;
 use reprise_types::settings::MatchTerms;
-use reprise_types::{Error, ErrorCode, Features, WorldId, WorldNonce};
+use reprise_types::{Answer, Error, ErrorCode, Features, WorldId, WorldNonce};
 use serde_json::{Value as Json, json};
 
 use crate::steps::Stepped;
@@ -21,6 +21,11 @@ impl PendingRequest {
             RequestKind::Fleet(FleetRequest::CreateMatch(key)) => Some(key),
             _ => None,
         }
+    }
+
+    /// Whether the directory has just run its creation of a match, which was proposed unsynced.
+    pub(crate) fn is_unsynced_creation(&self, answer: &Answer) -> bool {
+        self.match_key().is_some() && self.synced.is_none() && matches!(answer, Answer::Ran(_))
     }
 
     /// The game has let the caller in. From here on, a request for a match is the directory's business alone.

@@ -37,7 +37,7 @@ fn nodes_of_which_one_dies() -> [String; 3] {
 
 #[test]
 fn no_client_waits_out_a_request_whose_node_has_died() {
-    let config = Config::new(&nodes_of_which_one_dies()).token("pass");
+    let config = Config::new(nodes_of_which_one_dies()).token("pass");
     finish(Match::create(&config, "arena", "one")).unwrap();
 
     let folder = tempfile::tempdir().unwrap();
