@@ -390,9 +390,7 @@ impl Group {
             }
             // Whatever an era begins with must have been committed before anything is read.
             MessageType::MsgReadIndex if self.is_forced() => return,
-            MessageType::MsgReadIndex => {
-                return self.sparing_learners(None, |group| group.step(message));
-            }
+            MessageType::MsgReadIndex => return self.on_read(from, message),
             _ => {}
         }
         self.step(message);

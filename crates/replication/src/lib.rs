@@ -21,6 +21,7 @@
 //! | 8 | Stream the log to a copy that has acknowledged nothing | A primary that has handed over with a stalled disk still has players | `primary.rs` |
 //! | 9 | Append entries and count acknowledgements without the crate's messages and batches, while nothing is out of the ordinary | Those cost more than all else that a small world's entry needs | `express/` |
 //! | 10 | Answer a new group's first request for a vote before it has come, and stream to logs that are known to be empty | Players wait for a new match | `founding.rs` |
+//! | 11 | Answer a seated replica's read with no round of heartbeats | The two are a majority, and the replica takes no answer from an epoch that it has left | `reads.rs` |
 
 mod backoff;
 mod block_queue;
@@ -40,6 +41,7 @@ mod message;
 mod obstacle;
 mod primary;
 mod raw;
+mod reads;
 mod ready;
 mod recovery;
 pub mod rules;

@@ -128,6 +128,11 @@ impl LogSender {
         matches!(self.standing, Standing::Short(_) | Standing::Whole)
     }
 
+    /// Whether it has come to look at the archive, whatever came of that.
+    pub(super) fn has_looked(&self) -> bool {
+        self.surveys > 0 || self.problem().is_some()
+    }
+
     /// The last entry that the world is known to be restorable to.
     pub(super) fn restorable(&self) -> LogIndex {
         match self.standing {

@@ -225,7 +225,10 @@ impl Archiver {
             self.known = Some(known);
             context.write(RecordBody::Archived(known));
         }
-        (self.recorder).advance(&brief, &self.facts, self.log.surveys, context);
+        // A new world's primary records them at once, so its replicas need only make sure, as they do of its log.
+        if copy.is_primary || self.known.is_some() || self.log.has_looked() || copy.last.is_some() {
+            (self.recorder).advance(&brief, &self.facts, self.log.surveys, context);
+        }
         if self.log.is_checked() {
             self.salvage.advance(&brief, self.log.owed(), context);
             self.snapshots.advance(&brief, self.log.settled(), context);

@@ -100,6 +100,7 @@ impl WorldCopy {
         self.wake(context);
         self.delivery.retire(context);
         self.reads.abandon();
+        self.early_agreement = None;
         *context.world_clock() = Default::default();
         (self.poison, self.archiver) = (Poison::new(context), Archiver::default());
         (

@@ -53,7 +53,11 @@ impl WorldCopy {
         let progress = self.delivery.progress();
         let copy = Parting {
             log: self.group.log(),
-            commit: self.group.commit(),
+            // No archive takes the entry that ends a world.
+            commit: match self.fence.has_ended() {
+                true => self.fence.limit(self.group.commit()),
+                false => self.group.commit(),
+            },
             epoch: self.group.epoch(),
             run: progress.index,
             nonce: self.nonce,

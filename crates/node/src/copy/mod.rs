@@ -3,6 +3,7 @@
 mod comeback;
 mod creation;
 mod deletion;
+mod early_agreement;
 pub(crate) mod ending;
 pub(crate) mod express;
 mod extent;
@@ -82,6 +83,8 @@ pub(crate) struct WorldCopy {
     holder: Holder,
     /// Only the directory's primary has one.
     match_expiry: Option<Box<MatchExpiry>>,
+    /// Only the directory's copy has one.
+    early_agreement: Option<Box<early_agreement::EarlyAgreement>>,
     apply_lag: ApplyLag,
     reads: Reads,
     standby: Standby,
@@ -142,6 +145,7 @@ impl WorldCopy {
             finisher: Finisher::default(),
             holder: Holder::default(),
             match_expiry: None,
+            early_agreement: None,
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             standby: Standby::default(),
@@ -374,6 +378,10 @@ impl WorldCopy {
         self.archive_and_trim(dispensable, context);
         self.finish(context);
         self.expire_matches(context);
+        if context.world == WorldId::DIRECTORY {
+            let early = self.early_agreement.get_or_insert_default();
+            early.review(self.group.log(), self.delivery.progress(), context);
+        }
     }
 
     fn expire_matches(&mut self, context: &mut Context<'_>) {

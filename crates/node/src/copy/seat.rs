@@ -64,12 +64,18 @@ impl WorldCopy {
 
     /// For the copy of the directory.
     pub(crate) fn agreed_directory(&self) -> Option<&DirectorySnapshot> {
-        self.delivery.progress().agreed_directory.as_ref()
+        let early = self.early_agreement().map(|it| &it.1);
+        early.or(self.delivery.progress().agreed_directory.as_ref())
     }
 
     /// The entry of the last round in which a majority had its hashes.
     pub(crate) fn agreed_round(&self) -> LogIndex {
-        self.delivery.progress().checks.agreed_round
+        let early = self.early_agreement().map(|it| it.0);
+        early.unwrap_or(self.delivery.progress().checks.agreed_round)
+    }
+
+    fn early_agreement(&self) -> Option<&(LogIndex, DirectorySnapshot)> {
+        self.early_agreement.as_ref()?.agreed()
     }
 
     pub(crate) fn primary(&self) -> Option<NodeId> {

@@ -8,7 +8,7 @@ mod channel;
 mod receivers;
 pub(crate) mod relay;
 mod shares;
-mod witnesses;
+pub(crate) mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;

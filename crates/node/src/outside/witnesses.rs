@@ -40,28 +40,30 @@ impl Witnesses {
 
     /// Compares them with the primary's `own`, each of which has its last request. Says whether more may now leave.
     pub(super) fn review(&mut self, own: &[(Attestation, u64)], voters: &Seats) -> bool {
-        let is_agreed = |own: &Attestation| {
-            let is_alike = |it: &&Attestation| {
-                (it.round, it.state, it.receipts) == (own.round, own.state, own.receipts)
-                    || planted("send-on-any-hashes") && it.round == own.round
-            };
-            let backs = |node: &_| {
-                self.heard
-                    .iter()
-                    .chain([own])
-                    .filter(is_alike)
-                    .any(|it| it.node == *node)
-            };
-            voters.nodes().filter(backs).count() >= voters.majority() || planted("send-on-own-word")
-        };
         let mut newer = own.iter().rev().take_while(|it| it.1 > self.agreed_through);
-        let Some((own, through)) = newer.find(|it| is_agreed(&it.0)) else {
+        let Some((own, through)) = newer.find(|it| is_borne_out(&it.0, self.heard.iter(), voters))
+        else {
             return false;
         };
         self.heard.retain(|it| it.round > own.round);
         self.agreed_through = *through;
         true
     }
+}
+
+/// Whether a majority of the voters have this copy's hashes at a round, by its `own` word and what it has `heard`.
+pub(crate) fn is_borne_out<'a>(
+    own: &'a Attestation,
+    heard: impl Iterator<Item = &'a Attestation> + Clone,
+    voters: &Seats,
+) -> bool {
+    let is_alike = |it: &&Attestation| {
+        (it.round, it.state, it.receipts) == (own.round, own.state, own.receipts)
+            || planted("send-on-any-hashes") && it.round == own.round
+    };
+    let alike = heard.chain([own]).filter(is_alike);
+    let backs = |node: &_| alike.clone().any(|it| it.node == *node);
+    voters.nodes().filter(backs).count() >= voters.majority() || planted("send-on-own-word")
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod losses;
 mod machine;
 mod membership;
 mod obstacles;
+mod reads;
 mod recovery;
 mod rules;
 

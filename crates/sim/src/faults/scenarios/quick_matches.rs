@@ -16,8 +16,8 @@ use crate::simulation::Simulation;
 const HOP: Duration = ms(5);
 const FLUSH: Duration = ms(3);
 /// What follows one after another between a request and its answer.
-const HOPS: u32 = 12;
-const FLUSHES: u32 = 4;
+const HOPS: u32 = 10;
+const FLUSHES: u32 = 3;
 /// For flushes that wait behind others, and for jobs.
 const SLACK: Duration = ms(10);
 
