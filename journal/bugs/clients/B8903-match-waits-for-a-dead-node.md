@@ -13,4 +13,8 @@ The slowest of the same matches that were asked for after the death took 0.6 s. 
 
 **Cost.** One more round trip for a client that has several URLs.
 
-**What is left.** A request that is already at a node when its machine dies still waits out its 7 s.
+**The remainder,** fixed later. A request that was already at a node when its machine died still waited out its 7 s.
+A request that outlasts a head start now has its node probed. If that probe is unanswered after another head start, the search goes on, and the request stays open beside it. So the wait is about 0.8 s, by count.
+The search goes on only once for each match, or a stall of the whole fleet would have each match asked of every node. The test is `no_client_waits_out_a_request_whose_node_has_died`, for all three clients.
+
+**What is left.** If the second node's machine also dies during its request, that waits out its 7 s. A client with one URL has no other node to ask.

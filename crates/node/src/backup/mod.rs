@@ -646,7 +646,29 @@ mod tests {
 
     use super::fixture::as_a_replica;
     use super::*;
-    use crate::fixture::{rig, with_context};
+    use crate::fixture::{rig, run_jobs, with_context};
+
+    #[test]
+    fn a_new_worlds_replica_leaves_its_facts_to_the_primary() {
+        with_context(|context| {
+            as_a_replica(|brief| {
+                let mut jobs = |is_primary| {
+                    let mut archiver = Archiver {
+                        archive: Some(brief.archive.clone()),
+                        ..Archiver::default()
+                    };
+                    let copy = Holdings {
+                        is_primary,
+                        ..*brief.copy
+                    };
+                    archiver.send(brief.settings, &copy, false, context);
+                    run_jobs(context).len()
+                };
+
+                assert_eq!([jobs(false), jobs(true)], [0, 1]);
+            });
+        });
+    }
 
     #[test]
     fn a_restarted_voter_that_loses_its_vote_before_it_has_a_state_stays_in_debt() {

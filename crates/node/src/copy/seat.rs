@@ -78,6 +78,10 @@ impl WorldCopy {
         self.early_agreement.as_ref()?.agreed()
     }
 
+    pub(crate) fn commit(&self) -> LogIndex {
+        self.group.commit()
+    }
+
     pub(crate) fn primary(&self) -> Option<NodeId> {
         self.group.primary()
     }

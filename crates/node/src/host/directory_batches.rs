@@ -6,7 +6,7 @@
 //!
 //! - before the answer to any question of its own, such as a read;
 //! - when the voters have agreed on a change that concerns it, or on an input that it has forwarded;
-//! - when a match is listed whose first primary it is to have, and which can then fetch its template;
+//! - when a match is listed that it may have asked for, or is to lead;
 //! - when they have agreed on a new world, whose name it may still take for a deleted one's.
 //!
 //! No promise depends on this, since any node's directory may be behind. `journal/decisions/what-a-match-costs.md` has the figures.
@@ -88,7 +88,7 @@ impl DirectoryBatches {
         }
     }
 
-    pub(crate) fn release(&mut self, node: NodeId) {
+    fn release(&mut self, node: NodeId) {
         let held = self.learners.get_mut(&node).and_then(|it| it.held.take());
         self.released.extend(held.map(|it| (node, it)));
     }
@@ -97,6 +97,16 @@ impl DirectoryBatches {
     pub(crate) fn on_forwarded(&mut self, from: NodeId, entry: LogIndex) {
         let awaited = &mut self.learners.entry(from).or_default().awaited;
         *awaited = Some((awaited.map_or(entry, |it| it.0.min(entry)), entry));
+    }
+
+    /// A match has been listed, by an entry up to `commit`. Whoever has forwarded an input may be waiting to hear its id.
+    pub(crate) fn on_new_match(&mut self, first_primary: NodeId, commit: LogIndex) {
+        for (&node, learner) in &mut self.learners {
+            if node == first_primary || learner.awaited.is_some_and(|it| it.0 <= commit) {
+                self.released
+                    .extend(learner.held.take().map(|it| (node, it)));
+            }
+        }
     }
 
     /// The node has a new process, or is no longer linked. It starts with a whole burst.

@@ -142,7 +142,8 @@ impl Replicator {
         (self.shard.common().directory_batches).on_agreed(round, is_concerned);
     }
 
-    /// The node that is to lead a new match fetches its template while the directory is being agreed.
+    /// The node that is to lead a new match fetches its template while the directory is being agreed, and the
+    /// node that was asked for it begins to wait.
     fn release_batches_for_matches(
         &mut self,
         changed: &BTreeSet<WorldId>,
@@ -154,7 +155,8 @@ impl Replicator {
         let is_new = |&&world: &&WorldId| directory::world(old.tables(), world).is_none();
         for &world in changed.iter().filter(is_new) {
             if let Some((_, first)) = awaited_match(self.host.directory.tables(), world) {
-                self.shard.common().directory_batches.release(first.node);
+                let commit = self.directory_copy().commit();
+                (self.shard.common().directory_batches).on_new_match(first.node, commit);
             }
         }
     }

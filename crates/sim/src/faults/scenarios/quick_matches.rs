@@ -1,12 +1,14 @@
-//! Scenarios that count the hops and flushes of making a match, by the simulator's time.
+//! Scenarios that count what a match costs. Its hops and flushes are counted by the simulator's time.
 
 use std::time::Duration;
 
 use reprise_directory::{self as directory, Template};
 use reprise_node::{FleetRequest, RequestKind};
+use reprise_types::probe::has_reached;
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
+use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Address;
 use crate::network::Weather;
@@ -18,6 +20,8 @@ const FLUSH: Duration = ms(3);
 /// What follows one after another between a request and its answer.
 const HOPS: u32 = 10;
 const FLUSHES: u32 = 3;
+/// The row and its attestations, and some for expiries and reports.
+const DIRECTORY_ENTRIES: u64 = 3;
 /// For flushes that wait behind others, and for jobs.
 const SLACK: Duration = ms(10);
 
@@ -32,7 +36,7 @@ impl Simulation {
         let game = self.play()?;
         let name = self.make_template(game)?;
 
-        let mut times = Vec::new();
+        let (mut times, before) = (Vec::new(), self.checker.histories[0].entries());
         let askers = Vec::from_iter(self.settings.node_ids());
         for (key, &asker) in askers.repeat(3).iter().enumerate() {
             let time = self.time_a_match(asker, &name, key)?;
@@ -41,6 +45,12 @@ impl Simulation {
             self.run_for(pause)?;
         }
 
+        let entries = self.checker.histories[0].entries() - before;
+        require!(
+            Promise::Upkeep,
+            entries <= askers.len() as u64 * 3 * DIRECTORY_ENTRIES,
+            "the directory has taken {entries} entries for three matches at each node"
+        );
         times.sort();
         let typical = times[times.len() / 2];
         require!(
@@ -81,6 +91,23 @@ impl Simulation {
             Promise::Progress,
             made.is_none(),
             "a match is made of a world that is no longer a template"
+        );
+        self.finish()
+    }
+
+    /// Every copy has seen all of its log archived by the time that it expires.
+    pub(super) fn idle_match_expires_with_nothing_to_spool(&mut self) -> Checked {
+        self.backups = Some(Backups::reliable(ms(50), self.dice.fork()));
+        self.settings.has_quotas = false;
+        let game = self.play()?;
+        let world = self.open_a_match(game)?;
+        self.until_expired(world)?;
+        self.run_for(ms(1000))?;
+
+        require!(
+            Promise::Upkeep,
+            !has_reached("node: a copy hands its unsent log to the node"),
+            "a copy has spooled some of a log that the archive has"
         );
         self.finish()
     }
