@@ -381,16 +381,16 @@ impl Group {
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 self.note_vote(from, &message);
-                // Raft would be content with a majority.
-                if self.is_forced() {
+                // Raft would be content with a majority. And a founder's vote may come before our own is durable.
+                if self.is_forced()
+                    || self.awaits_first_election() && !self.has_flushed_hard_state(host)
+                {
                     return;
                 }
             }
             // Whatever an era begins with must have been committed before anything is read.
             MessageType::MsgReadIndex if self.is_forced() => return,
-            MessageType::MsgReadIndex => {
-                return self.sparing_learners(None, |group| group.step(message));
-            }
+            MessageType::MsgReadIndex => return self.on_read(from, message),
             _ => {}
         }
         self.step(message);

@@ -3,9 +3,11 @@
 mod comeback;
 mod creation;
 mod deletion;
+mod early_agreement;
 pub(crate) mod ending;
 pub(crate) mod express;
 mod extent;
+pub(crate) mod filling;
 pub(crate) mod footprint;
 mod handover;
 pub(crate) mod holding;
@@ -83,6 +85,8 @@ pub(crate) struct WorldCopy {
     holder: Holder,
     /// Only the directory's primary has one.
     match_expiry: Option<Box<MatchExpiry>>,
+    /// Only the directory's copy has one.
+    early_agreement: Option<Box<early_agreement::EarlyAgreement>>,
     apply_lag: ApplyLag,
     reads: Reads,
     standby: Standby,
@@ -143,6 +147,7 @@ impl WorldCopy {
             finisher: Finisher::default(),
             holder: Holder::default(),
             match_expiry: None,
+            early_agreement: None,
             apply_lag: ApplyLag::default(),
             reads: Reads::default(),
             standby: Standby::default(),
@@ -377,6 +382,10 @@ impl WorldCopy {
         self.archive_and_trim(dispensable, context);
         self.finish(context);
         self.expire_matches(context);
+        if context.world == WorldId::DIRECTORY {
+            let early = self.early_agreement.get_or_insert_default();
+            early.review(self.group.log(), self.delivery.progress(), context);
+        }
     }
 
     fn expire_matches(&mut self, context: &mut Context<'_>) {
@@ -619,7 +628,9 @@ impl WorldCopy {
                 self.intake.add(vec![doubt.into()], Vec::new());
             }
             self.intake.submit(group, &self.delivery, context);
+            self.log_template(context);
         }
+        let group = &mut self.group;
         self.removed_copies.forget_the_departed(group, context);
         if self.service.is_serving() {
             self.removed_copies.lead(group, &self.delivery, context);

@@ -6,6 +6,7 @@ mod commits;
 mod elections;
 mod flips;
 mod forced;
+mod founding;
 mod growth;
 mod histories;
 mod hostile;
@@ -17,6 +18,7 @@ mod losses;
 mod machine;
 mod membership;
 mod obstacles;
+mod reads;
 mod recovery;
 mod rules;
 
