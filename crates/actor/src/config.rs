@@ -196,6 +196,8 @@ pub struct Tuning {
     pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
+    /// How many copies load their states at once when the node starts. One with a long log counts as up to four.
+    pub start_budget: u64,
     /// While an executor is far behind, jobs run its coming calls to learn what to fetch, each for this many
     /// entries. With 0 there are none, which suits a node that has no core to spare.
     pub scouted_entries: usize,
@@ -246,6 +248,13 @@ impl Tuning {
     /// With those that may have been placed late.
     pub fn most_awake_copies(&self) -> usize {
         self.awake_copies + self.awake_copies / 16 + SPARE_COPIES
+    }
+}
+
+impl Tuning {
+    /// It leaves about half of so many cores to the threads that vote and serve.
+    pub const fn start_budget_for(cores: usize) -> u64 {
+        cores as u64 * 3
     }
 }
 
@@ -314,6 +323,7 @@ impl Default for Tuning {
             snapshots: SnapshotOptions::default(),
             snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
+            start_budget: Self::start_budget_for(8),
             scouted_entries: 64,
             least_scouted_lookups: 24,
             survey_interval: Duration::from_secs(1),

@@ -228,6 +228,14 @@ pub(crate) const UNLISTED_ORDER_ROUNDS: u32 = 4;
 pub(crate) const SETTLING_DIVISOR: u32 = 4;
 /// A played world's primary asks for a missing copy once in this many of `Tuning::peer_timeout`.
 pub(crate) const HURRY_TIMEOUTS: u32 = 3;
+/// A world without players is in play for this long after its last use.
+pub(crate) const RECENT_USE: Duration = Duration::from_secs(10);
+/// A starting node looks for a world's last use in so many of its last entries, but for those that are larger than this.
+pub(crate) const SEARCHED_ENTRIES: usize = 256;
+pub(crate) const LARGEST_SEARCHED_ENTRY_BYTES: usize = 64 << 10;
+/// A starting copy counts for 1 in `Tuning::start_budget`, and 1 more for so many entries of its log, up to this much.
+pub(crate) const ENTRIES_PER_START_COST: u64 = 128;
+pub(crate) const MOST_START_COST: u64 = 4;
 /// For how many grace periods it would rather not give a world to a node whose copy of it was stuck.
 pub(crate) const SHUNNED_GRACES: u32 = 20;
 /// One step of a rebuild is given the time to go through the whole world at this rate.

@@ -297,6 +297,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         sleepers_per_report: 1,
+        start_budget: 1,
         reviews_per_poll: 2,
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,

@@ -417,6 +417,7 @@ impl Node {
                 reprise_os::process::mapping_limit(),
             ),
             scouted_entries: usual.scouted_entries * usize::from(cores >= LEAST_CORES_FOR_SCOUTS),
+            start_budget: Tuning::start_budget_for(cores),
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             prompt_view_work: (self.view_work_us).map_or(usual.prompt_view_work, |it| {

@@ -130,6 +130,10 @@ impl Lifecycle {
         matches!(self.step, Step::GivenUp(_) | Step::Dropping)
     }
 
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.is_wanted
+    }
+
     pub(crate) fn is_to_be_made(&self) -> bool {
         self.is_vacant() && self.is_wanted
     }

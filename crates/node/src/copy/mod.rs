@@ -24,6 +24,7 @@ pub(crate) mod service;
 pub(crate) mod short_turn;
 mod sleep;
 pub(crate) mod spread;
+pub(crate) mod start;
 mod trimming;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
@@ -94,6 +95,7 @@ pub(crate) struct WorldCopy {
     lifecycle: Lifecycle,
     moves: Moves,
     rebuild: rebuild::Rebuild,
+    start: start::Start,
     catch_up: CatchUp,
     audience: pacing::Audience,
     matches: Matches,
@@ -129,6 +131,7 @@ impl WorldCopy {
             archiver: Archiver::new(log.archived, log.owed),
             due_snapshot: None,
             is_outgrown: false,
+            start: start::Start::of(context.world, &log),
             group: creation::start_group(log, context),
             intake: Intake::default(),
             beginner: Beginner::default(),
@@ -275,6 +278,7 @@ impl WorldCopy {
         if context.world == WorldId::DIRECTORY {
             context.send_directory_batches();
         }
+        self.review_start(context);
         if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
@@ -317,7 +321,7 @@ impl WorldCopy {
         }
         self.keep_matches(context);
         self.offer_services(context);
-        self.review_audience();
+        self.review_audience(context);
         self.review_rebuild(context);
         self.hurry_absent_copies(context);
     }
@@ -557,6 +561,7 @@ impl WorldCopy {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
+            && (self.start.is_over() || self.sleep.is_resting() || self.group.is_primary())
             && !is_straggling
             && !self.would_hold_up_messages(context)
             // Another voter's calendar has settled, so it can log what this copy could not.

@@ -2,23 +2,34 @@
 
 use reprise_actor::{Proposal, ToReplicator};
 use reprise_directory as directory;
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::probe::planted;
+use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use super::WorldCopy;
 use crate::host::Host;
 use crate::host::context::Context;
 use crate::host::requests::HostRequest;
+use crate::limits::RECENT_USE;
 
 /// Whether anyone has used a world since it was made, or last slept. Making it is no use, and nor is upkeep.
 #[derive(Default)]
 pub(super) struct Audience {
     is_present: bool,
+    /// Whether it has players now, or has lately been used. That cannot lapse while the copy does not serve.
+    is_recent: bool,
+    /// When that lapses, if no review has yet to hear of a later use.
+    recent_until: Option<Moment>,
     /// The world's position at the last review, if it was served and had its module.
     position: Option<Position>,
 }
 
 impl Audience {
     pub(super) fn on_use(&mut self) {
+        (self.is_present, self.is_recent, self.recent_until) = (true, true, None);
+    }
+
+    /// The world was awake when the node stopped.
+    pub(super) fn presume(&mut self) {
         self.is_present = true;
     }
 
@@ -31,10 +42,26 @@ impl WorldCopy {
     /// Whether players may be waiting for it. They wait for a new match, the directory, templates and receivers of
     /// messages too.
     pub(crate) fn is_played(&self, world: WorldId, host: &Host) -> bool {
+        self.is_waited_for(self.audience.is_present, world, host)
+    }
+
+    /// The same, but only if that is so at present. Such worlds go first when a fault gives work to all.
+    pub(crate) fn is_in_play(&self, world: WorldId, host: &Host) -> bool {
+        self.is_waited_for(self.audience.is_recent, world, host)
+    }
+
+    /// Its log shows that the world was in play when the node stopped.
+    pub(crate) fn on_last_played(&mut self) {
+        if !self.sleep.is_asleep() {
+            self.audience.on_use();
+        }
+    }
+
+    fn is_waited_for(&self, has_audience: bool, world: WorldId, host: &Host) -> bool {
         let tables = host.directory.tables();
         let is_awaited =
             || world == WorldId::DIRECTORY || directory::match_of(tables, world).is_some();
-        !self.sleep.is_idle() && (self.audience.is_present || is_awaited())
+        !self.sleep.is_idle() && (has_audience || is_awaited())
             || host.receivers.contains_key(&world)
             || directory::template(tables, world).is_some()
     }
@@ -47,12 +74,21 @@ impl WorldCopy {
     }
 
     /// A copy that no client reaches knows of them only by what it runs.
-    pub(super) fn review_audience(&mut self) {
+    pub(super) fn review_audience(&mut self, context: &mut Context<'_>) {
         let (progress, is_serving) = (self.delivery.progress(), self.is_serving());
         let position = (is_serving && progress.is_published).then_some(progress.position);
         let before = std::mem::replace(&mut self.audience.position, position);
         let has_moved = before.is_some_and(|it| it < progress.last_use);
-        self.audience.is_present |= has_moved || is_serving && !progress.processes.is_empty();
+        let audience = &mut self.audience;
+        if has_moved {
+            audience.on_use();
+        }
+        if is_serving && !progress.processes.is_empty() {
+            audience.on_use();
+        } else if is_serving && audience.is_recent && !planted("play-never-lapses") {
+            let until = *(audience.recent_until).get_or_insert(context.now() + RECENT_USE);
+            audience.is_recent = !context.has_come(until);
+        }
     }
 
     /// Whether a peer's coming or going can matter to it while it sleeps.

@@ -1,5 +1,5 @@
 //! Making a copy of a world that has a past, when no order has paced that: it takes its turn in the node's
-//! [queue](crate::host::rebuild_queue).
+//! [queue](crate::host::copy_queue).
 //!
 //! A node with an empty disk cannot tell which worlds are played. So their primaries tell it.
 
@@ -12,6 +12,7 @@ use reprise_types::{Features, LogIndex, Moment, WorldId};
 
 use super::WorldCopy;
 use crate::host::context::Context;
+use crate::host::copy_queue::Urgency;
 use crate::limits::{HURRY_TIMEOUTS, SNAPSHOT_FETCH_BYTES_PER_S};
 use crate::peers::message::Message;
 
@@ -52,13 +53,16 @@ impl WorldCopy {
         {
             return false;
         }
-        let is_played = self.is_played(world, &context.host);
+        let urgency = match self.is_played(world, &context.host) {
+            true => Urgency::Played,
+            false => Urgency::Idle,
+        };
         let bytes = directory::move_cost(self.moves.listed_weight());
         let may_begin = context
             .shard
             .common()
             .rebuilds
-            .request(world, bytes, is_played);
+            .request(world, bytes, urgency);
         self.rebuild.step = match may_begin {
             true => Step::Running(context.now()),
             false => Step::Waiting,

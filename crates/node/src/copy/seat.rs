@@ -217,6 +217,7 @@ impl WorldCopy {
         }
         if self.service.takes_clients()
             || self.group.is_primary()
+            || self.start.is_waiting()
             || self.lifecycle.explain().is_some()
         {
             return None;

@@ -183,7 +183,7 @@ impl WorldCopy {
         let summary = record.and_then(|it| Summary::recovered(it, self.group.log(), context.now()));
         let Some((record, summary)) = record.zip(summary) else {
             if self.group.last_index() > LogIndex(0) {
-                self.audience.on_use();
+                self.audience.presume();
             }
             return self.sleep.used_at = Some(context.now());
         };

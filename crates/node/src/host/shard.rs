@@ -12,8 +12,8 @@ use reprise_types::{BootId, Identity, Moment, NodeId, WorldId};
 use crate::host::activity::Activity;
 use crate::host::check_turns::CheckTurns;
 use crate::host::clock::WorldClock;
+use crate::host::copy_queue::CopyQueue;
 use crate::host::directory_batches::DirectoryBatches;
-use crate::host::rebuild_queue::RebuildQueue;
 use crate::host::replay_share::ReplayShare;
 use crate::host::writes::Writes;
 use crate::peers::message::Message;
@@ -29,7 +29,8 @@ pub(crate) struct ShardState {
 
 /// How the node paces its copies' upkeep. Workers take their places in it in any order, so no promise may rest on one.
 pub(crate) struct Common {
-    pub rebuilds: RebuildQueue,
+    pub rebuilds: CopyQueue,
+    pub starts: CopyQueue,
     pub replay_share: ReplayShare,
     pub directory_batches: DirectoryBatches,
     /// The first moment that no copy has booked to trim its log.
@@ -55,7 +56,8 @@ impl ShardState {
     pub(crate) fn new(random: ChaCha12Rng, now: Moment) -> Self {
         let common = Common {
             replay_share: ReplayShare::default(),
-            rebuilds: RebuildQueue::default(),
+            rebuilds: CopyQueue::default(),
+            starts: CopyQueue::default(),
             directory_batches: DirectoryBatches::default(),
             next_trim_at: now,
             next_wake_at: now,

@@ -43,6 +43,7 @@ use reprise_wal::{Deleted, Entry, Recovered, WorldLog};
 use crate::commit::revisions::fleet_revision;
 use crate::copy::WorldCopy;
 use crate::copy::lifecycle::Lifecycle;
+use crate::copy::start::last_played;
 use crate::fleet::founding::earlier_cluster;
 use crate::fleet::losses::exit_if_lost;
 use crate::fleet::{FleetControl, FleetEvent};
@@ -460,11 +461,15 @@ impl Replicator {
         lifecycle.want(!may_be_new || lifecycle.is_following());
         let log = directory.unwrap_or_default();
         self.add_copy(WorldId::DIRECTORY, log, lifecycle, now, effects);
+        let played = last_played(&recovered.worlds, now.wall);
         for (world, log) in recovered.worlds {
             match log.is_held {
                 true => self.add_copy(world, log, Lifecycle::new(true, now.steady), now, effects),
                 false => _ = self.dropped.insert(world, log),
             }
+        }
+        for world in played {
+            (self.copies.get_mut(&world).into_iter()).for_each(WorldCopy::on_last_played);
         }
         self.seek_leftovers(effects);
         (self.address_file).load(self.host.process.folder.clone(), effects);

@@ -97,12 +97,12 @@ impl Replicator {
         }
     }
 
-    /// Has a copy wait for its turn, in `lane` unless its world is played. The directory's waits for no other.
+    /// Has a copy wait for its turn, in `lane` unless its world is in play. The directory's waits for no other.
     fn enqueue(&mut self, world: WorldId, lane: Lane, is_routine: bool) {
         if world == WorldId::DIRECTORY {
             self.woken.insert(world);
         } else if let Some(copy) = self.copies.get(&world) {
-            let is_played = copy.is_played(world, &self.host);
+            let is_played = copy.is_in_play(world, &self.host);
             (self.queue).add(
                 world,
                 if is_played { Lane::Played } else { lane },
@@ -142,11 +142,7 @@ impl Replicator {
             while let Some((world, message)) = self.shard.take_local_message() {
                 self.deliver(self.host.process.config.node, world, message, now, effects);
             }
-            let budget =
-                reprise_directory::move_budget(self.host.process.config.tuning.moves_per_node);
-            self.woken.extend(std::iter::from_fn(|| {
-                self.shard.common().rebuilds.admit(budget)
-            }));
+            self.admit_queued_copies();
             self.routine.dedup();
             while let Some(world) = self.routine.pop() {
                 self.enqueue(world, Lane::Continuing, true);
@@ -175,6 +171,14 @@ impl Replicator {
                 self.obey_directory(now, effects);
             }
         }
+    }
+
+    fn admit_queued_copies(&mut self) {
+        let (tuning, mut common) = (&self.host.process.config.tuning, self.shard.common());
+        let move_budget = reprise_directory::move_budget(tuning.moves_per_node);
+        self.woken.extend(std::iter::from_fn(|| {
+            (common.rebuilds.admit(move_budget)).or_else(|| common.starts.admit(tuning.start_budget))
+        }));
     }
 
     fn end_turn(&mut self, world: WorldId, end: TurnEnd, effects: &mut Vec<Effect>) {

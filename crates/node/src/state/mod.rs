@@ -65,6 +65,8 @@ use crate::peers::message::{Message, SnapshotMessage};
 pub(crate) struct StateManager {
     /// `None` while the executor has a state.
     restore: Option<Restore>,
+    /// Whether it only looks through its snapshots for now, and loads none.
+    is_put_off: bool,
     /// The memory that was reserved for the executor's state.
     reserved_bytes: u64,
     saver: Saver,
@@ -149,6 +151,7 @@ impl StateManager {
     pub(crate) fn new() -> Self {
         Self {
             restore: Some(Restore::new(Need::ANY)),
+            is_put_off: false,
             reserved_bytes: 0,
             saver: Saver::default(),
             auditor: Auditor::default(),
@@ -252,6 +255,15 @@ impl StateManager {
     pub(crate) fn is_loading(&self) -> bool {
         let is_loading = |it: &Restore| it.is_loading() || self.has_given_way();
         self.stopped.is_none() && self.restore.as_ref().is_some_and(is_loading)
+    }
+
+    pub(crate) fn put_off_loading(&mut self, is_put_off: bool) {
+        self.is_put_off = is_put_off;
+    }
+
+    /// Whether it has no state, and waits for something other than this node's disk and processors.
+    pub(crate) fn is_held_up(&self) -> bool {
+        !self.is_loading() || self.restore.as_ref().is_some_and(Restore::is_held_up)
     }
 
     pub(crate) fn gap(&self, log: &Log) -> Option<Gap> {
@@ -391,6 +403,9 @@ impl StateManager {
         // counts as repaired, so the log that leads to it must outlive a power cut.
         if self.saver.is_busy() || self.archive_fetch.is_writing() || self.fetched_entries.is_some()
         {
+            return None;
+        }
+        if self.is_put_off && restore.is_choosing() {
             return None;
         }
         let is_storing = has_given_up || self.storing.is_busy();

@@ -135,6 +135,14 @@ impl Restore {
         }
     }
 
+    pub(super) fn is_choosing(&self) -> bool {
+        matches!(self.step, Step::Choosing(_))
+    }
+
+    pub(super) fn is_held_up(&self) -> bool {
+        self.is_refused_memory || self.relapses > 0
+    }
+
     pub(super) fn is_reading(&self) -> bool {
         matches!(self.step, Step::Reading(..) | Step::Assembling(..))
     }
