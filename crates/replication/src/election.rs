@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
-use reprise_types::membership::VoterId;
+use raft::{INVALID_ID, StateRole};
+use reprise_types::membership::{EntryId, VoterId};
 use reprise_types::probe::reached;
-use reprise_types::{Epoch, Moment, NodeId};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
 use crate::backoff::Backoff;
 use crate::message::{Body, Hello};
@@ -37,6 +37,8 @@ pub(crate) struct Election {
     epoch: Epoch,
     failures: u32,
     is_reluctant: bool,
+    /// The last epoch in which it has made way for another candidate.
+    made_way_in: Option<Epoch>,
     /// Whether this copy was the primary at the last turn.
     has_led: bool,
     /// While there is no primary.
@@ -277,6 +279,37 @@ impl Group {
             (place as u64 + self.settings.rotation) % voters.count() as u64
         });
         self.settings.retry * rank as u32 / 4 + self.reluctance() + self.wait_for_a_call()
+    }
+
+    /// Two copies that grant each other's pre-votes split the vote, and if there is no third, both then wait out a
+    /// time-out. So the lesser puts its own campaign off. It does so once in an epoch, since the other may be unable to win.
+    pub(crate) fn make_way_for(
+        &mut self,
+        rival: VoterId,
+        request: &eraftpb::Message,
+        host: &mut impl Host,
+    ) {
+        let merit = |life: VoterId, last| {
+            let turn = life.node.0.wrapping_add(self.settings.rotation) % 3;
+            (last, self.is_voter(life.id()), turn, life.node)
+        };
+        let last = EntryId {
+            epoch: Epoch(request.log_term),
+            index: LogIndex(request.index),
+        };
+        let epoch = self.epoch();
+        if merit(rival, last) > merit(self.life, self.log().last())
+            && request.term > epoch.0
+            && self.raft.raft.state != StateRole::Candidate
+            && !self.is_forced()
+            && self.election.made_way_in.replace(epoch) != Some(epoch)
+        {
+            reached("replication: a copy makes way for a better candidate");
+            if self.raft.raft.state == StateRole::PreCandidate {
+                self.disbelieve();
+            }
+            self.election.campaign_at = Some(host.now() + self.timeout(host));
+        }
     }
 
     fn timeout(&self, host: &mut impl Host) -> Duration {

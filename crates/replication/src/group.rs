@@ -375,6 +375,7 @@ impl Group {
         match message.msg_type {
             MessageType::MsgAppend if host.is_disk_backlogged() => return,
             MessageType::MsgAppend | MessageType::MsgHeartbeat => self.election.on_primary_heard(),
+            MessageType::MsgRequestPreVote => self.make_way_for(from, &message, host),
             MessageType::MsgAppendResponse => self.hold_back(&mut message),
             MessageType::MsgHeartbeatResponse => {
                 return self.on_heartbeat_answer(from, message, host);
