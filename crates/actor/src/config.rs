@@ -249,9 +249,7 @@ impl Tuning {
     pub fn most_awake_copies(&self) -> usize {
         self.awake_copies + self.awake_copies / 16 + SPARE_COPIES
     }
-}
 
-impl Tuning {
     /// It leaves about half of so many cores to the threads that vote and serve.
     pub const fn start_budget_for(cores: usize) -> u64 {
         cores as u64 * 3

@@ -342,7 +342,7 @@ impl WorldCopy {
         let memory = self.memory_use();
         self.service.meter(context).on_memory(memory);
         (self.spread).review(
-            self.service.is_serving(),
+            self.service.is_serving() && !self.moves.is_departing(context.config().node),
             self.group.primary(),
             &self.delivery,
             context,
@@ -632,8 +632,7 @@ impl WorldCopy {
     }
 
     fn lead_moves(&mut self, context: &mut Context<'_>) {
-        let is_disputed = self.delivery.progress().checks.is_disputed;
-        if self.moves.lead(&mut self.group, is_disputed, context) {
+        if self.moves.lead(&mut self.group, &self.delivery, context) {
             self.group.advance(context);
             context.configuration = *self.group.configuration();
         }

@@ -4,6 +4,9 @@
 //! has the group change its voters, and tells the directory when that is done. If the directory is down,
 //! a move that has begun still ends.
 //!
+//! The directory then removes the leaver's copy, which closes any players that it has. So a leaver first invites them
+//! to the voters, and the primary gives it a moment for that.
+//!
 //! In a world that cannot serve for want of a voter, a joiner volunteers as soon as it has a state.
 
 use std::collections::BTreeMap;
@@ -12,11 +15,13 @@ use rand::seq::IteratorRandom;
 use reprise_directory::{self as directory, Duty, Placement, Weight, calls};
 use reprise_limits::Retry;
 use reprise_replication::Group;
-use reprise_types::membership::{Configuration, LEAST_SEATS};
+use reprise_types::membership::{Configuration, EntryId, LEAST_SEATS};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId, WorldId};
 
+use crate::commit::delivery::Delivery;
 use crate::copy::seat::is_gone;
+use crate::copy::spread::players_at;
 use crate::host::context::Context;
 use crate::host::directory_news::Subject;
 use crate::peers::Peers;
@@ -34,6 +39,8 @@ pub(crate) struct Moves {
     offering: Retry,
     /// When a joiner that still has no primary asks for another.
     nominate_at: Option<Moment>,
+    /// A configuration, and until when the primary keeps it from the directory for the sake of a leaver's players.
+    withheld: Option<(EntryId, Moment)>,
 }
 
 impl Moves {
@@ -58,6 +65,18 @@ impl Moves {
     pub(crate) fn is_arriving(&self, node: NodeId) -> bool {
         let unsettled = self.placement.as_ref().filter(|it| !it.is_settled());
         unsettled.is_some_and(|it| it.joiners().any(|it| it == node))
+    }
+
+    /// Whether the directory lists a seat for this node, and has ordered it to give that up.
+    pub(crate) fn is_departing(&self, node: NodeId) -> bool {
+        self.leavers().any(|it| it == node)
+    }
+
+    fn leavers(&self) -> impl Iterator<Item = NodeId> {
+        let seated = self.placement.iter().flat_map(|it| &it.seating.voters);
+        seated
+            .copied()
+            .filter(|&node| self.goal().all(|it| it != node))
     }
 
     pub(crate) fn on_offer(
@@ -126,15 +145,16 @@ impl Moves {
     pub(crate) fn lead(
         &mut self,
         group: &mut Group,
-        is_disputed: bool,
+        delivery: &Delivery,
         context: &mut Context<'_>,
     ) -> bool {
+        let is_disputed = delivery.progress().checks.is_disputed;
         self.offers
             .retain(|_, (_, until)| !context.has_come(*until));
         let Some(&present) = group.settled_configuration() else {
             return false;
         };
-        self.report(&present, context);
+        self.report(&present, delivery, context);
 
         let mut nodes: Vec<_> = present.voters.nodes().collect();
         let mut order = present.order;
@@ -202,10 +222,33 @@ impl Moves {
         }
     }
 
-    fn report(&self, present: &Configuration, context: &mut Context<'_>) {
-        if (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at) {
+    fn report(&mut self, present: &Configuration, delivery: &Delivery, context: &mut Context<'_>) {
+        if (self.placement.as_ref()).is_some_and(|it| it.seating.at() < present.at)
+            && !self.awaits_players(present, delivery, context)
+        {
             context.tell_directory(Subject::Voters, calls::seat(context.world, present));
         }
+    }
+
+    /// Whether a node that has just left still has players, who may yet take up its invitations.
+    fn awaits_players(
+        &mut self,
+        present: &Configuration,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let has_players = |node| {
+            !present.names(node)
+                && context.host.peers.is_up(node)
+                && players_at(node, delivery, context) > 0
+        };
+        if !self.leavers().any(has_players) || planted("close-a-leavers-players") {
+            return false;
+        }
+        self.withheld.take_if(|it| it.0 != present.at);
+        let limit = context.now() + context.tuning().node_lost;
+        let (_, until) = *self.withheld.get_or_insert((present.at, limit));
+        !context.has_come(until)
     }
 
     /// The placement, unless the world has carried out a later order.

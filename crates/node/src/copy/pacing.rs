@@ -2,7 +2,6 @@
 
 use reprise_actor::{Proposal, ToReplicator};
 use reprise_directory as directory;
-use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, Position, WorldId};
 
 use super::WorldCopy;
@@ -17,7 +16,7 @@ pub(super) struct Audience {
     is_present: bool,
     /// Whether it has players now, or has lately been used. That cannot lapse while the copy does not serve.
     is_recent: bool,
-    /// When that lapses, if no review has yet to hear of a later use.
+    /// When that lapses. The first review after each use sets it.
     recent_until: Option<Moment>,
     /// The world's position at the last review, if it was served and had its module.
     position: Option<Position>,
@@ -31,6 +30,15 @@ impl Audience {
     /// The world was awake when the node stopped.
     pub(super) fn presume(&mut self) {
         self.is_present = true;
+    }
+
+    fn on_served(&mut self, has_players: bool, context: &mut Context<'_>) {
+        if has_players {
+            self.on_use();
+        } else if self.is_recent {
+            let until = *self.recent_until.get_or_insert(context.now() + RECENT_USE);
+            self.is_recent = !context.has_come(until);
+        }
     }
 
     pub(super) fn is_present(&self) -> bool {
@@ -83,11 +91,8 @@ impl WorldCopy {
         if has_moved {
             audience.on_use();
         }
-        if is_serving && !progress.processes.is_empty() {
-            audience.on_use();
-        } else if is_serving && audience.is_recent && !planted("play-never-lapses") {
-            let until = *(audience.recent_until).get_or_insert(context.now() + RECENT_USE);
-            audience.is_recent = !context.has_come(until);
+        if is_serving {
+            audience.on_served(!progress.processes.is_empty(), context);
         }
     }
 
@@ -111,5 +116,30 @@ impl WorldCopy {
 
     pub(crate) fn executed_position(&self) -> Position {
         self.delivery.progress().position
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::with_context;
+
+    #[test]
+    fn a_world_stays_in_play_only_while_it_has_players_or_is_used() {
+        with_context(|context| {
+            let mut audience = Audience::default();
+            let mut is_recent_later = |audience: &mut Audience, has_players| {
+                context.clocks.steady = context.now() + RECENT_USE;
+                audience.on_served(has_players, context);
+                audience.is_recent
+            };
+
+            let seen = [true, true, false, false].map(|it| is_recent_later(&mut audience, it));
+            assert_eq!(seen, [true, true, true, false]);
+            assert!(audience.is_present());
+
+            audience.on_use();
+            assert!(is_recent_later(&mut audience, false));
+        });
     }
 }

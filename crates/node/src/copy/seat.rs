@@ -217,7 +217,7 @@ impl WorldCopy {
         }
         if self.service.takes_clients()
             || self.group.is_primary()
-            || self.start.is_waiting()
+            || self.start.is_waiting() && !self.sleep.is_asleep()
             || self.lifecycle.explain().is_some()
         {
             return None;
@@ -272,6 +272,9 @@ impl WorldCopy {
                 self.moves.volunteer(primary, true, is_disputed, context);
             }
             return;
+        }
+        if self.moves.is_departing(node) && !context.votes() {
+            self.spread.see_off(primary, &self.delivery, context);
         }
         let progress = self.delivery.progress();
         if progress.checks.agreed.is_some() || progress.position == Position(0) {

@@ -9,6 +9,8 @@
 //! A small world is the exception, while its primary's node is [batching](crate::host::activity). That primary
 //! *gathers* the players from the other voters, which then need no views, and can go on [standby](crate::commit::standby).
 //!
+//! A copy that a move has left without a seat cannot wait to be asked, so it invites its own players away.
+//!
 //! Whatever goes wrong with those rules, the node that has a player bounds what they cost: one who has moved stays for
 //! `Tuning::least_stay`. Players go sooner only to a copy that is nearly empty, or from a node that gives way because
 //! it [stutters](crate::host::stutter).
@@ -18,6 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::{Invitation, Invited, Response, ToGateway};
+use reprise_directory as directory;
+use reprise_types::membership::MAX_SEATS;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, NodeId};
 
@@ -51,6 +55,8 @@ const FULL_PATIENCE: Duration = Duration::from_secs(10);
 /// A copy that has under one in this many of a peer's players is nearly empty, and then has so long to get its share.
 const EMPTY_DIVISOR: usize = 4;
 const FILLING_TIME: Duration = Duration::from_secs(10);
+/// A copy that is about to be removed invites at most so many of its players away in one round.
+const MOST_SEEN_OFF: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Spread {
@@ -98,14 +104,34 @@ impl Spread {
             && players(delivery) > most_gathered(primary.or(Some(to)), context)
             && theirs < invitation.out_of;
         let must_stay = !is_filling && !gives_way(context);
-        let invited = Arc::new(Invited {
-            to,
-            invitation,
-            least_stay: context.tuning().least_stay * u32::from(must_stay),
-            left: invitation.players.into(),
-        });
-        let news = || ToGateway::Invited(invited.clone());
-        (context.host.process).tell_gateways(context.world, context.effects, news);
+        pass_on(to, invitation, must_stay, context);
+    }
+
+    /// For a copy that has given up its seat, and is about to be removed. Its players play on until they have a socket
+    /// to a voter: the primary if that gathers them, and otherwise the emptiest that is steady.
+    pub(crate) fn see_off(
+        &mut self,
+        primary: NodeId,
+        delivery: &Delivery,
+        context: &mut Context<'_>,
+    ) {
+        let out_of = players_at(context.config().node, delivery, context);
+        if out_of == 0 || planted("close-a-leavers-players") || !self.begin_round(context) {
+            return;
+        }
+        let peers = &context.host.peers;
+        let is_gathered = players(delivery) <= most_gathered(Some(primary), context);
+        let rank = |&node: &NodeId| {
+            let is_gatherer = is_gathered && node == primary;
+            let players = players_at(node, delivery, context);
+            (!peers.is_steady(node), !is_gatherer, players)
+        };
+        let voters = context.other_voters().filter(|&it| peers.is_up(it));
+        if let Some(to) = voters.min_by_key(rank) {
+            reached("node: a copy that is to be removed invites its players away");
+            let players = out_of.min(MOST_SEEN_OFF);
+            pass_on(to, Invitation { players, out_of }, false, context);
+        }
     }
 
     pub(crate) fn on_slow_gateway(&mut self) {
@@ -244,6 +270,18 @@ impl Gathering {
     }
 }
 
+/// Has this node's gateways invite their players.
+fn pass_on(to: NodeId, invitation: Invitation, must_stay: bool, context: &mut Context<'_>) {
+    let invited = Arc::new(Invited {
+        to,
+        invitation,
+        least_stay: context.tuning().least_stay * u32::from(must_stay),
+        left: invitation.players.into(),
+    });
+    let news = || ToGateway::Invited(invited.clone());
+    (context.host.process).tell_gateways(context.world, context.effects, news);
+}
+
 /// Whether this node stutters, and another of the world's voters does not.
 fn gives_way(context: &Context<'_>) -> bool {
     let is_steady = |it| context.host.peers.is_steady(it);
@@ -256,9 +294,15 @@ fn most_gathered(primary: Option<NodeId>, context: &Context<'_>) -> usize {
         true => context.shard.activity.is_batching(),
         false => context.host.peers.is_batching(it),
     });
-    // A read copy is there to take players, whatever the size of its world.
-    let has_only_voters = || context.holders().len() == context.configuration.nodes().count();
-    match is_batching && has_only_voters() {
+    // A read copy is there to take players, whatever the size of its world. A world that has lost a voter is spread
+    // too, since its two nodes carry the load of three. But a move is no reason to scatter players.
+    let is_usual = || {
+        let seats = context.configuration.nodes().count();
+        let copies = directory::copies_of(context.host.directory.tables(), context.world);
+        let mut others = (copies.iter()).filter(|it| !context.configuration.names(it.node));
+        others.all(|it| !it.is_read_copy && seats >= MAX_SEATS && !planted("scatter-in-a-move"))
+    };
+    match is_batching && is_usual() {
         true => context.tuning().gathered_players,
         false => 0,
     }
@@ -273,7 +317,7 @@ fn players(delivery: &Delivery) -> usize {
     delivery.progress().processes.iter().map(|it| it.2).sum()
 }
 
-fn players_at(node: NodeId, delivery: &Delivery, context: &Context<'_>) -> usize {
+pub(super) fn players_at(node: NodeId, delivery: &Delivery, context: &Context<'_>) -> usize {
     let mut processes = delivery.progress().processes.iter();
     let current = processes.find(|it| it.0 == node && Some(it.1) == context.host.peers.boot(node));
     current.map_or(0, |&(.., players)| players)

@@ -79,12 +79,12 @@ impl WorldCopy {
                 reached("node: a copy that has been moved away loads no state");
                 Start::Unwanted(context.wake_after(context.tuning().request_timeout * 2))
             }
-            Start::Unwanted(until) if is_unwanted && !context.has_come(until) => self.start,
-            // Its turn would come long after a client or its upkeep has woken it.
-            Start::Waiting if self.sleep.is_asleep() => Start::Waiting,
-            Start::Unwanted(_) => Start::Over,
-            Start::Waiting if self.sleep.is_resting() => Start::Over,
-            Start::Waiting => self.ask_for_turn(context),
+            Start::Unwanted(until) if context.has_come(until) => Start::Over,
+            Start::Unwanted(_) if is_unwanted => self.start,
+            // A sleeper loads as soon as it is woken. Its upkeep has turns of its own.
+            _ if self.sleep.is_asleep() => Start::Waiting,
+            _ if self.sleep.is_resting() => Start::Over,
+            Start::Waiting | Start::Unwanted(_) => self.ask_for_turn(context),
         }
     }
 

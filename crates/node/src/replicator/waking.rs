@@ -177,7 +177,8 @@ impl Replicator {
         let (tuning, mut common) = (&self.host.process.config.tuning, self.shard.common());
         let move_budget = reprise_directory::move_budget(tuning.moves_per_node);
         self.woken.extend(std::iter::from_fn(|| {
-            (common.rebuilds.admit(move_budget)).or_else(|| common.starts.admit(tuning.start_budget))
+            (common.rebuilds.admit(move_budget))
+                .or_else(|| common.starts.admit(tuning.start_budget))
         }));
     }
 
