@@ -297,7 +297,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         sleepers_per_report: 1,
-        start_budget: 1,
         reviews_per_poll: 2,
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
@@ -324,6 +323,8 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         // Backlogs are short, and calls read few rows.
         scouted_entries: 2,
         least_scouted_lookups: 1,
+        // So that a few copies take turns when their node starts.
+        start_budget: 1,
         // So that a few players fill a node, in some runs.
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,
