@@ -323,6 +323,8 @@ fn draw_spreading(dice: &mut Dice) -> Tuning {
         // Backlogs are short, and calls read few rows.
         scouted_entries: 2,
         least_scouted_lookups: 1,
+        // So that a few copies take turns when their node starts.
+        start_budget: 1,
         // So that a few players fill a node, in some runs.
         least_full_players: [1, usual.least_full_players][batching_worlds as usize % 2],
         batching_worlds,

@@ -28,6 +28,7 @@ pub(crate) mod service;
 pub(crate) mod short_turn;
 mod sleep;
 pub(crate) mod spread;
+pub(crate) mod start;
 mod trimming;
 
 use reprise_actor::{ArchiveNews, Effect, Fault, Report, ToReplicator};
@@ -100,6 +101,7 @@ pub(crate) struct WorldCopy {
     lifecycle: Lifecycle,
     moves: Moves,
     rebuild: rebuild::Rebuild,
+    start: start::Start,
     catch_up: CatchUp,
     audience: pacing::Audience,
     matches: Matches,
@@ -135,6 +137,7 @@ impl WorldCopy {
             archiver: Archiver::new(log.archived, log.owed),
             due_snapshot: None,
             is_outgrown: false,
+            start: start::Start::of(context.world, &log),
             group: creation::start_group(log, context),
             intake: Intake::default(),
             beginner: Beginner::default(),
@@ -284,6 +287,7 @@ impl WorldCopy {
         if context.world == WorldId::DIRECTORY {
             context.send_directory_batches();
         }
+        self.review_start(context);
         if self.is_split(context) {
             // Without the directory's state, it could not even name its worlds.
             if self.is_held() && !self.has_abandoned() {
@@ -326,7 +330,7 @@ impl WorldCopy {
         }
         self.keep_matches(context);
         self.offer_services(context);
-        self.review_audience();
+        self.review_audience(context);
         self.review_rebuild(context);
         self.hurry_absent_copies(context);
     }
@@ -347,7 +351,7 @@ impl WorldCopy {
         let memory = self.memory_use();
         self.service.meter(context).on_memory(memory);
         (self.spread).review(
-            self.service.is_serving(),
+            self.service.is_serving() && !self.moves.is_departing(context.config().node),
             self.group.primary(),
             &self.delivery,
             context,
@@ -570,6 +574,7 @@ impl WorldCopy {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
+            && (self.start.is_over() || self.sleep.is_resting() || self.group.is_primary())
             && !is_straggling
             && !self.would_hold_up_messages(context)
             // Another voter's calendar has settled, so it can log what this copy could not.
@@ -642,8 +647,7 @@ impl WorldCopy {
     }
 
     fn lead_moves(&mut self, context: &mut Context<'_>) {
-        let is_disputed = self.delivery.progress().checks.is_disputed;
-        if self.moves.lead(&mut self.group, is_disputed, context) {
+        if self.moves.lead(&mut self.group, &self.delivery, context) {
             self.group.advance(context);
             context.configuration = *self.group.configuration();
         }
