@@ -60,7 +60,7 @@ impl Addresses {
                 && self.waiting_writes.is_batching()
                 && self.replay.waiting() < MAX_QUEUED_REPLAYS =>
             {
-                turn.take_once_on(&self.replay)
+                turn.take_slice_on(&self.replay)
             }
             None => turn.send_to_pool(),
         }

@@ -24,7 +24,8 @@ use reprise_types::Moment;
 
 use self::shard::{Member, Shard};
 use self::watchdog::Watchdog;
-use crate::limits::{SPARE_SHARD_THREADS, STACK_BYTES};
+use crate::limits::{EXECUTOR_SLICE, SPARE_SHARD_THREADS, STACK_BYTES};
+use crate::runtime::clock;
 use crate::runtime::cores::Cores;
 use crate::runtime::mailbox::Inbox;
 use crate::runtime::pool::{Pool, Task};
@@ -48,7 +49,7 @@ pub(crate) trait Part: Send {
 /// One turn of a small world's executor or view actor.
 pub(crate) struct Turn {
     pub(crate) task: Task,
-    /// Where it goes if its shard has no time for it, or if it wants another turn.
+    /// Where it goes if its shard has no time for it, or if it wants more than a slice of time.
     pub(crate) pool: Pool,
 }
 
@@ -57,17 +58,21 @@ impl Turn {
         self.pool.push(self.task);
     }
 
-    /// Takes one turn on this thread, and any more on its pool.
-    fn take_once(mut self) {
-        if (self.task)() {
-            self.send_to_pool();
+    /// Takes turns on this thread for one slice of time, and any more on its pool. A brief turn often leaves a little
+    /// to do, such as a view actor's answer to a ping, which is not worth waking a thread for.
+    fn take_slice(mut self) {
+        let ends_at = clock::steady() + EXECUTOR_SLICE;
+        while (self.task)() {
+            if clock::steady() >= ends_at {
+                return self.send_to_pool();
+            }
         }
     }
 
-    pub(crate) fn take_once_on(self, pool: &Pool) {
+    pub(crate) fn take_slice_on(self, pool: &Pool) {
         let mut turn = Some(self);
         pool.submit(move || {
-            turn.take().into_iter().for_each(Self::take_once);
+            turn.take().into_iter().for_each(Self::take_slice);
             false
         });
     }

@@ -227,7 +227,7 @@ impl Shard {
                 turn.send_to_pool();
                 continue;
             }
-            let take_turn = || turn.take_once();
+            let take_turn = || turn.take_slice();
             self = stand.set_down(self, take_turn).ok_or(End::HandedOver)?;
             self.members[place].charge(&mut now);
         }

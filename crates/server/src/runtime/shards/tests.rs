@@ -119,6 +119,24 @@ fn a_brief_turn_runs_on_the_thread_of_its_part() {
 }
 
 #[test]
+fn a_turn_that_leaves_a_little_to_do_keeps_its_thread_and_one_with_a_backlog_does_not() {
+    let rig = Rig::start();
+    let threads_of_two_turns = |length| {
+        let ((sender, receiver), mut turns) = (mpsc::channel(), 0);
+        rig.post_turn(1, move || {
+            thread::sleep(length);
+            turns += 1;
+            sender.send(thread::current()).is_ok() && turns < 2
+        });
+        let is_pools = |it: thread::Thread| it.name() == Some("test");
+        [(); 2].map(|()| is_pools(receiver.recv_timeout(PATIENCE).unwrap()))
+    };
+
+    eventually(|| threads_of_two_turns(Duration::ZERO) == [false, false]);
+    assert!(threads_of_two_turns(EXECUTOR_SLICE)[1]);
+}
+
+#[test]
 fn turns_that_never_end_hold_up_neither_the_parts_nor_other_turns() {
     let (rig, gate) = (Rig::start(), Arc::new(Mutex::new(())));
     let (shut, (sender, receiver)) = (gate.lock(), mpsc::channel());
