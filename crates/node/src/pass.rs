@@ -2,7 +2,8 @@
 //!
 //! A *pass* gives a turn to the replicator, the gateways and the small worlds that share a thread. While the node is
 //! [batching](crate::host::activity), the shard then rests, so that whatever comes meanwhile shares the next pass.
-//! A pass has a cost of its own, and begins with cold caches. So the fuller the node is, the fewer it makes.
+//! A pass has a cost of its own, and begins with cold caches. So the fuller the node is, the fewer it makes, once it has no
+//! idle core to pay for them with.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use reprise_types::Moment;
 
 /// While a node is batching, each shard begins a pass at most this often.
 pub const PASS_INTERVAL: Duration = Duration::from_micros(1500);
-/// That grows to this with the node's [`Pressure`](reprise_actor::Pressure). A reply waits for about three passes.
+/// That grows to this with the node's [`Pressure`](reprise_actor::Pressure). A reply waits for half a pass six times.
 const LONGEST_PASS_INTERVAL: Duration = Duration::from_micros(4500);
 /// The time that the shortest pass gives to its worlds' turns.
 const TURNS_PER_PASS: Duration = Duration::from_micros(2500);
@@ -37,11 +38,11 @@ impl Pass {
         }
     }
 
-    /// How much longer than the shortest a node's passes are.
+    /// How much longer than the shortest a node's passes are. A part that fills its own core makes pressure too, but
+    /// its passes grow by themselves, and a rest would only add to every reply's time.
     pub fn extension_on(node: &WaitingWrites) -> Duration {
-        node.pressure()
-            .between(PASS_INTERVAL, LONGEST_PASS_INTERVAL)
-            - PASS_INTERVAL
+        let longest = (LONGEST_PASS_INTERVAL - PASS_INTERVAL) * u32::from(!node.has_idle_cores());
+        node.pressure().between(Duration::ZERO, longest)
     }
 
     /// What an allowance for the shortest pass comes to in this one, which has more to do.
@@ -97,6 +98,16 @@ mod tests {
         assert_eq!(long.next_at(), START + LONGEST_PASS_INTERVAL);
         assert!(long.turns_end_at(START) > long.next_at());
         assert_eq!(Pass::begin(START, &node, true).next_at(), START);
+    }
+
+    #[test]
+    fn one_full_part_lengthens_no_pass_while_cores_are_idle() {
+        let node = WaitingWrites::new(1);
+        node.set_batching(true);
+        node.set_pressure(reprise_actor::Pressure::from_percent(100));
+        node.set_idle_cores(true);
+        let pass = Pass::begin(START, &node, false);
+        assert_eq!(pass.next_at(), START + PASS_INTERVAL);
     }
 
     #[test]
