@@ -2,12 +2,14 @@
 //!
 //! A stream of changes is written at the world's rate. A tick at that rate must not be, since a limit that had once
 //! fallen out of step with it would delay every later tick. So what follows a quiet gap is exempt.
+//!
+//! A small world's calls often leave such gaps by chance. A node that has many writes to make [looks closer](Cadence::is_alone).
 
 use std::time::Duration;
 
 use reprise_types::Moment;
 
-use crate::limits::TICK_JITTER_DIVISOR;
+use crate::limits::{BEAT_JITTER_DIVISOR, TICK_JITTER_DIVISOR};
 
 /// The last three turns of the gateway that brought changes, the latest first.
 #[derive(Default)]
@@ -50,5 +52,12 @@ impl Cadence {
             (true, false) => Rhythm::Gap,
             (true, true) => Rhythm::Tick,
         }
+    }
+
+    /// Whether the latest change keeps an even beat, or follows two gaps that were `long`.
+    pub(super) fn is_alone(&self, interval: Duration, long: Duration) -> bool {
+        let [latest, earlier, earliest] = self.0;
+        let (last, before) = (latest.since(earlier), earlier.since(earliest));
+        last.abs_diff(before) <= interval / BEAT_JITTER_DIVISOR || last.min(before) >= long
     }
 }

@@ -92,6 +92,10 @@ pub(crate) const COMPRESSION_BURST: Duration = Duration::from_secs(1);
 pub(crate) const USUAL_UPDATES_PER_S: u32 = 30;
 /// A tick may come early by one part in this many of that interval, and still follow a quiet gap.
 pub(crate) const TICK_JITTER_DIVISOR: u32 = 10;
+/// Two gaps between ticks differ by no more than one part in this many of it.
+pub(crate) const BEAT_JITTER_DIVISOR: u32 = 4;
+/// On a loaded node that batches, a change expects no company after two gaps of this many of `Tuning::write_delay`.
+pub(crate) const LONELY_DELAYS: u32 = 4;
 /// How late a write may be, if nothing wakes its gateway sooner: one part in this many of its delay...
 pub(crate) const WRITE_SLACK_DIVISOR: u32 = 8;
 /// ...and at most this.

@@ -7,8 +7,8 @@
 //! - **The load.** A change waits for a short *gap* for each write that is already waiting, up to a bound, which
 //!   spares the processor. By Little's law about one write is then made in each gap, or fewer. A tick is exempt.
 //!
-//! The writes of all a node's gateways count. Small worlds gain little by waiting, so
-//! the gap for the node's writes is shorter in a gateway that is not crowded, and on a node that is batching.
+//! The writes of all a node's gateways count. A lone small world gains little by waiting, so the gap for the node's
+//! writes is shorter in a gateway that is not crowded, unless the node is batching.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -20,7 +20,7 @@ use reprise_types::probe::reached;
 
 use crate::cadence::Rhythm;
 use crate::limits::{
-    BATCHING_WRITES_PER_POLL, CROWDED_WRITES, MAX_WRITE_SLACK, QUIET_DELAYS,
+    BATCHING_WRITES_PER_POLL, CROWDED_WRITES, LONELY_DELAYS, MAX_WRITE_SLACK, QUIET_DELAYS,
     UNHURRIED_WRITES_PER_POLL, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
 };
 use crate::outbox::Outbox;
@@ -90,16 +90,23 @@ impl Schedule {
         since: Moment,
         interval: Duration,
     ) {
-        let earliest = match outbox.cadence.rhythm(interval) {
+        let is_sparing = self.is_batching && self.delay() > self.batching_delay;
+        let (cadence, long) = (&outbox.cadence, self.longest_delay * LONELY_DELAYS);
+        let earliest = match cadence.rhythm(interval) {
             Rhythm::Stream => outbox.last_write + interval,
-            Rhythm::Gap => since,
-            Rhythm::Tick => return self.without_company(slot, outbox, since),
+            Rhythm::Tick if !is_sparing || cadence.is_alone(interval, long) => {
+                return self.without_company(slot, outbox, since);
+            }
+            Rhythm::Gap | Rhythm::Tick => since,
         };
         if earliest > since {
             reached("node: a write waits for its world's rate");
         }
         outbox.due = None;
-        self.not_before(earliest, slot, outbox, since);
+        match is_sparing {
+            true => self.after_delay(earliest, slot, outbox, since),
+            false => self.not_before(earliest, slot, outbox, since),
+        }
     }
 
     /// Schedules a write that waits for the load alone, unless one is due sooner.
@@ -112,6 +119,10 @@ impl Schedule {
         if since >= quiet_at.max(earliest) && !outbox.is_scheduled() {
             return self.without_company(slot, outbox, since);
         }
+        self.after_delay(earliest, slot, outbox, since);
+    }
+
+    fn after_delay(&mut self, earliest: Moment, slot: usize, outbox: &mut Outbox, since: Moment) {
         let delay = self.delay();
         if delay == self.longest_delay {
             reached("node: so many writes wait that the delay is at its bound");
@@ -144,14 +155,15 @@ impl Schedule {
     fn delay(&self) -> Duration {
         let here = self.waiting() as u32 + 1;
         let on_node = here + self.waiting_elsewhere as u32;
-        if here > CROWDED_WRITES && !self.is_batching {
-            return (self.gap * on_node).min(self.longest_delay);
-        }
-        let delay = (self.gap * here).max(self.node_gap * on_node);
-        let least = self
-            .pressure
-            .between(self.batching_delay, self.longest_delay);
-        (delay.max(least * u32::from(self.is_batching))).min(self.longest_delay)
+        let delay = if self.is_batching {
+            let least = (self.pressure).between(self.batching_delay, self.longest_delay);
+            least.max(self.gap * on_node)
+        } else if here > CROWDED_WRITES {
+            self.gap * on_node
+        } else {
+            (self.gap * here).max(self.node_gap * on_node)
+        };
+        delay.min(self.longest_delay)
     }
 
     /// How many writes that are merely due are made in one poll. A node that batches looks for calls only between passes.
@@ -372,7 +384,23 @@ mod tests {
     }
 
     #[test]
-    fn only_a_crowded_gateway_counts_the_others_writes_in_full() {
+    fn a_loaded_node_that_batches_tells_a_small_worlds_calls_from_ticks() {
+        let (tuning, node) = (Tuning::default(), WaitingWrites::new(2));
+        node.set_batching(true);
+        node.set(GatewayId(1), 2000);
+        let (writes, longest) = watch(None, &node, at_random(20, 0));
+        assert!(writes <= 11 && longest == tuning.write_delay, "{writes}");
+
+        for period in [333, 500, 2000] {
+            let is_due = |step| step % period == step / period % 2 * 20;
+            let tick = |step| [News::Nothing, News::Change][usize::from(is_due(step))];
+            let (_, longest) = watch(None, &node, tick);
+            assert_eq!(longest, Duration::ZERO, "{period}");
+        }
+    }
+
+    #[test]
+    fn only_a_gateway_that_is_crowded_or_batching_counts_the_others_writes_in_full() {
         let tuning = Tuning::default();
         let delay = |here: usize, is_batching| {
             let mut schedule = Schedule::new(&tuning);
@@ -382,6 +410,6 @@ mod tests {
         };
         assert_eq!(delay(600, false), tuning.write_gap * 1500);
         assert_eq!(delay(500, false), tuning.node_write_gap * 1500);
-        assert_eq!(delay(600, true), tuning.node_write_gap * 1500);
+        assert_eq!(delay(500, true), tuning.write_gap * 1500);
     }
 }
