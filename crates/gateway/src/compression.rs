@@ -3,6 +3,7 @@
 //! A client chooses its queries, and so can make every operation miss the compressor's slots. Each then costs the
 //! gateway many times what its copy did. So only so many bytes a second are compressed, and other frames go plain.
 
+use reprise_store::{prefetch, prefetch_lines};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 use reprise_types::protocol::compression::Compressor;
@@ -13,10 +14,16 @@ use crate::limits::{COMPRESSION_BURST, COMPRESSION_PER_BYTE};
 pub(super) struct Compression {
     /// When the frames that have been compressed will have been paid for.
     paid_at: Moment,
-    pub compressor: Compressor,
+    compressor: Compressor,
 }
 
 impl Compression {
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.paid_at);
+        prefetch_lines(&raw const self.compressor, 2);
+        prefetch(self.compressor.hottest());
+    }
+
     /// The frame to send in place of this one, if any.
     pub(super) fn compress(&mut self, frame: &[u8], now: Moment) -> Option<Vec<u8>> {
         if self.paid_at > now + COMPRESSION_BURST {

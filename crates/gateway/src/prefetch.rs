@@ -14,9 +14,7 @@ use crate::limits::UNHURRIED_WRITES_PER_POLL;
 impl Connection {
     fn prefetch_parts(&self) {
         self.outbox.prefetch_contents();
-        self.compression
-            .as_deref()
-            .inspect(|&it| prefetch(it.compressor.hottest()));
+        self.compression.as_deref().inspect(|it| it.prefetch());
         if let Stage::Playing(player) = &self.stage {
             prefetch(&**player);
         }

@@ -84,6 +84,11 @@ impl Socket {
         mem::take(&mut self.written)
     }
 
+    /// Starts to fetch the memory that the next [`send`](Self::send) will need.
+    pub(crate) fn prefetch(&self) {
+        (self.tls.as_deref()).inspect(|&it| reprise_store::prefetch(it));
+    }
+
     pub(crate) fn resent_packets(&self) -> u32 {
         reprise_os::tcp::resent_packets(&self.stream)
     }

@@ -152,8 +152,14 @@ impl Connections {
 
     /// Lookups that follow each other wait for memory together, as those between system calls cannot.
     pub(super) fn prefetch(&self, id: ConnectionId) {
-        let is_idle = |it: &Connection| it.stage == Stage::Open && !it.is_backlogged();
-        std::hint::black_box(self.open.get(&id).map(is_idle));
+        self.open
+            .get(&id)
+            .inspect(|&it| reprise_store::prefetch(it));
+    }
+
+    /// The next step along its chain of allocations, to be taken one write ahead.
+    pub(super) fn prefetch_socket(&self, id: ConnectionId) {
+        self.open.get(&id).inspect(|it| it.socket.prefetch());
     }
 
     /// A ping that follows the message shares its write, which costs far more than the bytes in it.

@@ -209,6 +209,9 @@ impl GatewayPart {
                     let is_its_ping =
                         |next: &_| matches!(next, Effect::PingClient(it) if *it == connection);
                     let adds_ping = effects.next_if(is_its_ping).is_some();
+                    if let Some(&Effect::SendClient(next, _)) = effects.peek() {
+                        self.connections.prefetch_socket(next);
+                    }
                     self.connections.send(connection, bytes, adds_ping);
                 }
                 Effect::PingClient(connection) => self.connections.ping(connection),
