@@ -14,8 +14,8 @@ use super::packing::Bounds;
 use super::watchdog::Stand;
 use super::{Listing, Part, Shards, Turn};
 use crate::limits::{
-    LEAST_AWAKE_SHARE, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW, SHARD_SETTLING,
-    TURNS_PER_CRAMPED_PASS,
+    LEAST_AWAKE_SHARE, LONE_REPLICATOR_LOAD, PRESSURE_MEMORY, SHARD_OVERRUN, SHARD_REVIEW,
+    SHARD_SETTLING, TURNS_PER_CRAMPED_PASS,
 };
 use crate::runtime::clock;
 use crate::runtime::cores::{Claim, Stage};
@@ -37,6 +37,7 @@ pub(super) struct Shard {
     turns: VecDeque<(usize, Turn)>,
     /// While the node is batching, the next pass does not begin before this.
     rest_until: Moment,
+    /// Whether it has a core to itself, reserved or idle, and so would save nothing of worth by resting.
     has_core: bool,
     /// Whether its worlds' turns would find a core if they left it.
     may_shed: bool,
@@ -111,6 +112,16 @@ impl Member {
         }
     }
 
+    /// What it counts as when parts are packed. A call visits a replicator three times or more, so a busy one is left
+    /// alone if a core can be had.
+    fn weight(&self, has_core_to_spare: bool) -> f64 {
+        let is_busy_replicator = self.number == REPLICATOR && self.load >= LONE_REPLICATOR_LOAD;
+        match is_busy_replicator && has_core_to_spare {
+            true => 1.0,
+            false => self.load,
+        }
+    }
+
     /// Counts the time since `now` as its own, and moves `now` on.
     fn charge(&mut self, now: &mut Moment) {
         let began_at = mem::replace(now, clock::steady());
@@ -121,8 +132,9 @@ impl Member {
 impl Shard {
     pub(super) fn new(shards: Arc<Shards>, mut members: Vec<Member>) -> Box<Self> {
         members.sort_by_key(|it| it.number);
+        let may_shed = shards.has_core_to_spare();
         let listing = Listing {
-            load: members.iter().map(|it| it.load).sum(),
+            load: (members.iter().map(|it| it.weight(may_shed))).sum(),
             awake: members.iter().map(|it| it.awake).collect(),
             arrivals: Vec::new(),
             inbox: members[0].handle.inbox.clone(),
@@ -202,6 +214,12 @@ impl Shard {
         }
     }
 
+    /// Whether it is the replicator alone, on a node that has cores left over.
+    fn has_idle_core(&self) -> bool {
+        matches!(&self.members[..], [only] if only.number == REPLICATOR)
+            && self.shards.node.has_idle_cores()
+    }
+
     /// Follows an action's path: sockets, the replicator, the worlds, and sockets again.
     fn pass(mut self: Box<Self>, stand: &Stand, began_at: Moment) -> Result<Box<Self>, End> {
         let pass = Pass::begin(began_at, &self.shards.node, self.has_core);
@@ -277,7 +295,7 @@ impl Shard {
         if now < self.rest_until {
             thread::sleep(self.rest_until.since(now));
         }
-        self.has_core = has_core;
+        self.has_core = has_core || self.has_idle_core();
         // The first shard has no other to join, so it need not wake to find that it is idle.
         let review_at = (self.members[0].number != REPLICATOR || self.members[0].load > 0.01)
             .then_some(self.reviewed_at + SHARD_REVIEW);
@@ -318,8 +336,11 @@ impl Shard {
         self.members[0].handle.inbox.take_summons();
         self.members.append(&mut own.arrivals);
         self.members.sort_by_key(|it| it.number);
-        own.load = self.members.iter().map(|it| it.load).sum();
-        own.awake = self.members.iter().map(|it| it.awake).collect();
+        let may_shed = self.may_shed;
+        own.load = self.members.iter().map(|it| it.weight(may_shed)).sum();
+        // One that never rests is awake for much of its time at any load.
+        let pressing = self.members.iter().filter(|_| !self.has_idle_core());
+        own.awake = pressing.map(|it| it.awake).collect();
         let awake = listed.values().chain([&own]).flat_map(|it| &it.awake);
         (shards.node).set_pressure(Pressure::of_parts(awake.copied(), shards.core_count));
 
@@ -332,7 +353,7 @@ impl Shard {
             other.inbox.summon();
         } else if own.load > bounds.split_at && self.members.len() > 1 {
             drop(listed);
-            for members in bounds.pack(self.members, |it| it.load) {
+            for members in bounds.pack(self.members, |it| it.weight(may_shed)) {
                 Self::new(shards.clone(), members).start();
             }
         } else {

@@ -109,6 +109,20 @@ fn parts_split_under_load_and_merge_when_it_has_passed() {
 }
 
 #[test]
+fn a_full_replicator_makes_pressure_only_while_no_core_is_idle() {
+    let rig = Rig::start();
+    let node = &rig.shards.node;
+    node.set_batching(true);
+    for has_idle_cores in [false, true] {
+        node.set_idle_cores(has_idle_cores);
+        eventually(|| {
+            rig.occupy(0, SHARD_REVIEW);
+            node.pressure().percent() == if has_idle_cores { 0 } else { 100 }
+        });
+    }
+}
+
+#[test]
 fn a_brief_turn_runs_on_the_thread_of_its_part() {
     let rig = Rig::start();
     eventually(|| {
