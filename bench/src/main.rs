@@ -274,7 +274,7 @@ fn measure(
     options: &Options,
     seed: u64,
 ) -> Result<ExitCode> {
-    reprise_heap::set_mode(reprise_heap::Mode::Fast);
+    reprise_heap::set_fast(true);
     reprise_heap::tend()?;
     let runs = (0..options.runs)
         .map(|run| meter::with_stolen_time(|| scenario(options, seed.wrapping_add(run.into()))));

@@ -11,14 +11,6 @@ fn main() -> std::io::Result<()> {
     if env::var("CARGO_CFG_TARGET_ENV").is_ok_and(|it| it == "msvc") {
         println!("cargo::rustc-link-arg-bins=/STACK:{}", 8 << 20);
     }
-    // Code can have huge pages only if it begins at the start of one, both in the file and in memory.
-    let is = |name, value| env::var(name).is_ok_and(|it| it == value);
-    if is("CARGO_CFG_TARGET_OS", "linux") && is("PROFILE", "release") {
-        println!(
-            "cargo::rustc-link-arg-bins=-Wl,-z,separate-code,-z,max-page-size={}",
-            2 << 20
-        );
-    }
 
     let workspace = fs::read_to_string("../../Cargo.toml")?;
     let mut folders = BTreeSet::new();

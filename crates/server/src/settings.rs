@@ -25,7 +25,7 @@ pub struct Settings {
     pub config: Config,
     /// How many of the gateways take players while the node is not batching.
     pub prompt_gateways: u8,
-    /// Whether the heap is [fast](reprise_heap::Mode::Fast) even while no copy is heavy.
+    /// Whether the heap is [fast](reprise_heap::set_fast) even while no copy is heavy.
     ///
     /// That saves 3 to 10% of the processor time of a fleet. It is off by default, since it took up to 1.9 times
     /// the memory, and what sleeping worlds free is kept for minutes. Turn it on where the cores are full and over half of

@@ -30,7 +30,7 @@ use crate::runtime::router::{Addresses, Router};
 use crate::runtime::shards::{Part, Shards};
 use crate::runtime::supervisor::{Exit, Supervisor};
 use crate::runtime::views::Views;
-use crate::runtime::{clock, compiler, heap, socket, stopwatch};
+use crate::runtime::{clock, compiler, socket, stopwatch};
 use crate::settings::{Settings, random};
 use crate::storage::disk::{
     self, Ballast, CrumbFiles, DataFolder, Generation, MarkFile, mark_path,
@@ -88,8 +88,13 @@ pub fn run(settings: Settings) -> Result<Exit> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
-    let (metrics, writes) = (gauges.actors.clone(), addresses.waiting_writes.clone());
-    tokio.spawn(heap::keep_choosing(&settings, metrics, writes));
+    let (metrics, is_always_fast) = (gauges.actors.clone(), settings.always_uses_huge_pages);
+    tokio.spawn(async move {
+        loop {
+            tokio::time::sleep(limits::HEAP_REVIEW_INTERVAL).await;
+            reprise_heap::set_fast(is_always_fast || metrics.heavy_copies.get() > 0);
+        }
+    });
     tokio.spawn(headroom::keep_measuring(addresses.waiting_writes.clone()));
     tokio.spawn(ballast.keep_filled());
     tokio.spawn(disk::keep_last_time(crash_record.clone(), data.clone()));

@@ -19,7 +19,7 @@ pub(crate) struct Plan {
 }
 
 pub(crate) fn serve(plan: &Plan) -> Result<()> {
-    reprise_heap::set_mode(reprise_heap::Mode::Fast);
+    reprise_heap::set_fast(true);
     reprise_heap::tend()?;
     reprise_harness::raise_file_limit()?;
     let Some(address) = &plan.listen else {

@@ -159,7 +159,7 @@ struct Node {
     /// The most threads that serve clients [default: one for every one to four cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
-    /// Spend memory on speed even if no world is large or busy. A fleet then takes a little less time, and up to twice
+    /// Use huge pages even if no world is large or busy. A fleet then takes up to a tenth less time, and up to twice
     /// the memory
     #[arg(long, env = "REPRISE_HUGE_PAGES")]
     huge_pages: bool,

@@ -5,7 +5,6 @@ pub(crate) mod code_cache;
 pub(crate) mod compiler;
 pub(crate) mod cores;
 pub(crate) mod executors;
-pub(crate) mod heap;
 mod helper_demand;
 pub(crate) mod helpers;
 pub(crate) mod jobs;
