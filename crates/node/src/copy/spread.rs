@@ -73,6 +73,8 @@ struct Gathering {
     /// How many players the other voters had at the last invitation, and how many invitations in a row found that so.
     away: usize,
     tries: u32,
+    /// When to invite again if they still have that many.
+    retry_at: Moment,
 }
 
 impl Spread {
@@ -214,7 +216,8 @@ impl Spread {
 }
 
 impl Gathering {
-    /// Some clients follow no invitation, so each that changes nothing is followed by a longer pause.
+    /// Some clients follow no invitation, so each that changes nothing is followed by a longer pause. That ends once
+    /// anyone moves.
     fn advance(&mut self, delivery: &Delivery, context: &mut Context<'_>) {
         let voters = context
             .other_voters()
@@ -225,13 +228,17 @@ impl Gathering {
             return;
         }
         let is_stuck = std::mem::replace(&mut self.away, away) == away;
+        if is_stuck && !context.has_come(self.retry_at) {
+            return;
+        }
         self.tries = if is_stuck {
             self.tries.saturating_add(1)
         } else {
             0
         };
         let pause = round(context).saturating_mul(2u32.saturating_pow(self.tries));
-        self.next_at = context.wake_after(pause.min(GATHERING_PAUSE));
+        self.next_at = context.wake_after(round(context));
+        self.retry_at = context.now() + pause.min(GATHERING_PAUSE);
 
         reached("node: a primary gathers a small world's players");
         let most = players(delivery)
