@@ -102,6 +102,8 @@ pub(crate) const WRITE_SLACK_DIVISOR: u32 = 8;
 pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A gateway with more waiting writes than this is crowded, which a small world alone cannot make it.
 pub(crate) const CROWDED_WRITES: u32 = 500;
+/// On a node that is batching, a change waits this many of `Tuning::write_gap` for each write that is waiting.
+pub(crate) const BATCHING_GAPS: u32 = 2;
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 2;
 /// The changed reducers that a gateway remembers for clients who have not said that they know of them.

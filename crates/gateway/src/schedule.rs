@@ -8,7 +8,8 @@
 //!   spares the processor. By Little's law about one write is then made in each gap, or fewer. A tick is exempt.
 //!
 //! The writes of all a node's gateways count. A lone small world gains little by waiting, so the gap for the node's
-//! writes is shorter in a gateway that is not crowded, unless the node is batching.
+//! writes is shorter in a gateway that is not crowded. On a node that is batching it is longer, since packets are most
+//! of what its players cost.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -20,8 +21,8 @@ use reprise_types::probe::reached;
 
 use crate::cadence::Rhythm;
 use crate::limits::{
-    BATCHING_WRITES_PER_POLL, CROWDED_WRITES, LONELY_DELAYS, MAX_WRITE_SLACK, QUIET_DELAYS,
-    UNHURRIED_WRITES_PER_POLL, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
+    BATCHING_GAPS, BATCHING_WRITES_PER_POLL, CROWDED_WRITES, LONELY_DELAYS, MAX_WRITE_SLACK,
+    QUIET_DELAYS, UNHURRIED_WRITES_PER_POLL, USUAL_UPDATES_PER_S, WRITE_SLACK_DIVISOR,
 };
 use crate::outbox::Outbox;
 
@@ -157,7 +158,7 @@ impl Schedule {
         let on_node = here + self.waiting_elsewhere as u32;
         let delay = if self.is_batching {
             let least = (self.pressure).between(self.batching_delay, self.longest_delay);
-            least.max(self.gap * on_node)
+            least.max(self.gap * BATCHING_GAPS * on_node)
         } else if here > CROWDED_WRITES {
             self.gap * on_node
         } else {
@@ -410,6 +411,6 @@ mod tests {
         };
         assert_eq!(delay(600, false), tuning.write_gap * 1500);
         assert_eq!(delay(500, false), tuning.node_write_gap * 1500);
-        assert_eq!(delay(500, true), tuning.write_gap * 1500);
+        assert_eq!(delay(500, true), tuning.write_delay);
     }
 }
