@@ -109,6 +109,20 @@ fn parts_split_under_load_and_merge_when_it_has_passed() {
 }
 
 #[test]
+fn a_full_replicator_makes_pressure_only_while_no_core_is_idle() {
+    let rig = Rig::start();
+    let node = &rig.shards.node;
+    node.set_batching(true);
+    for has_idle_cores in [false, true] {
+        node.set_idle_cores(has_idle_cores);
+        eventually(|| {
+            rig.occupy(0, SHARD_REVIEW);
+            node.pressure().percent() == if has_idle_cores { 0 } else { 100 }
+        });
+    }
+}
+
+#[test]
 fn a_brief_turn_runs_on_the_thread_of_its_part() {
     let rig = Rig::start();
     eventually(|| {
@@ -116,6 +130,24 @@ fn a_brief_turn_runs_on_the_thread_of_its_part() {
         rig.post_turn(1, move || sender.send(thread::current().id()).is_err());
         receiver.recv_timeout(PATIENCE).unwrap() == rig.occupy(1, Duration::ZERO)
     });
+}
+
+#[test]
+fn a_turn_that_leaves_a_little_to_do_keeps_its_thread_and_one_with_a_backlog_does_not() {
+    let rig = Rig::start();
+    let threads_of_two_turns = |length| {
+        let ((sender, receiver), mut turns) = (mpsc::channel(), 0);
+        rig.post_turn(1, move || {
+            thread::sleep(length);
+            turns += 1;
+            sender.send(thread::current()).is_ok() && turns < 2
+        });
+        let is_pools = |it: thread::Thread| it.name() == Some("test");
+        [(); 2].map(|()| is_pools(receiver.recv_timeout(PATIENCE).unwrap()))
+    };
+
+    eventually(|| threads_of_two_turns(Duration::ZERO) == [false, false]);
+    assert!(threads_of_two_turns(EXECUTOR_SLICE)[1]);
 }
 
 #[test]
