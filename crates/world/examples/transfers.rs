@@ -7,16 +7,17 @@
 
 mod support;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use reprise_os::clock::thread_time;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::*;
 use reprise_types::*;
 use reprise_world::{Output, World};
 
-use self::support::{Signer, invocation, module, origin};
+use self::support::{Signer, attached, invocation, module, origin};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,7 +33,7 @@ struct Bank {
     decoder: BatchDecoder,
     out: Output,
     signer: Signer,
-    /// How long the world has taken to decode and apply its batches.
+    /// The processor time that the world has taken to decode and apply its batches.
     busy: Duration,
     random: ChaCha8Rng,
     /// For each account, the chance of drawing it or an earlier one, times some constant.
@@ -68,7 +69,7 @@ impl Bank {
             Some(*sum)
         });
         let mut bank = Self {
-            world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
+            world: World::new(Runtime::new(Compilation::Parallel).unwrap()).at_newest_revision(),
             decoder: BatchDecoder::default(),
             out: Output::default(),
             signer: Signer::default(),
@@ -107,7 +108,7 @@ impl Bank {
             attachment: 1,
         };
         self.apply(vec![Input::Attach(attach.into())]);
-        SessionId(self.world.position().0)
+        attached(&self.out)
     }
 
     fn transfer(&mut self, session: SessionId, earlier: u64) -> Input {
@@ -127,16 +128,15 @@ impl Bank {
         self.weights.partition_point(|&it| it < drawn) as u32
     }
 
-    #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
     fn apply(&mut self, mut inputs: Vec<Input>) {
         self.signer.sign(&self.world, &mut inputs);
         let entry = wire::encode(&Batch::new(Timestamp(0), self.random.random(), inputs));
         let entry = Bytes::from(entry);
-        let start = Instant::now();
+        let start = thread_time();
         self.out.clear();
         let batch = self.decoder.decode(&entry).unwrap();
         self.world.apply(&batch, &mut self.out).unwrap();
         self.decoder.recycle(batch.inputs);
-        self.busy += start.elapsed();
+        self.busy += thread_time() - start;
     }
 }

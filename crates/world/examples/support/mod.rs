@@ -1,8 +1,8 @@
 //! What the examples do in place of a gateway.
 
 use reprise_types::input::{Input, Invocation, Origin};
-use reprise_types::{BootId, Data, NodeId, Signature};
-use reprise_world::World;
+use reprise_types::{BootId, Data, NodeId, SessionId, Signature};
+use reprise_world::{NoticeBody, Output, World};
 
 /// Gives each call its reducer's signature.
 #[derive(Default)]
@@ -46,4 +46,13 @@ pub(crate) fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
         reducer: reducer.into(),
         arguments: arguments.to_packed().into(),
     }
+}
+
+/// The session that an entry has opened.
+pub(crate) fn attached(out: &Output) -> SessionId {
+    let session = out.notices.iter().find_map(|it| match it.body {
+        NoticeBody::Attached { session, .. } => Some(session),
+        _ => None,
+    });
+    session.unwrap()
 }
