@@ -88,7 +88,7 @@ pub struct Finished {
 /// Runs one world's calls.
 pub struct Instance {
     module: Arc<Module>,
-    /// In the state of the image. A world that is never called needs none.
+    /// In the state of the image. There is none before the first call, and as a rule none after a [rest](Self::rest).
     machine: Option<Box<Machine>>,
     /// Only a module that imports `outside` has this.
     outside: Option<Box<OutsideCall>>,
@@ -127,6 +127,13 @@ impl Instance {
         self.machine = None;
     }
 
+    /// Lets other worlds use its machine until the next call. It keeps one whose memory counts as its world's.
+    pub fn rest(&mut self) {
+        if self.module.declared_memory_bytes().is_none() && self.touched_bytes() == 0 {
+            self.machine = (self.machine.take()).and_then(|it| self.module.give_back(it));
+        }
+    }
+
     /// Whether its module could send or receive anything.
     pub fn can_reach_outside(&self) -> bool {
         self.module.can_reach_outside()
@@ -163,7 +170,7 @@ impl Instance {
     fn take_machine(&mut self) -> Result<Box<Machine>, HostFault> {
         match self.machine.take() {
             Some(machine) => Ok(machine),
-            None => Ok(Box::new(self.module.take_machine()?)),
+            None => self.module.take_machine(),
         }
     }
 
@@ -290,7 +297,7 @@ fn is_out_of_budget(result: &Result<Bytes, Failure>) -> bool {
 impl Drop for Instance {
     fn drop(&mut self) {
         if let Some(machine) = self.machine.take() {
-            self.module.give_back(*machine);
+            self.module.give_back(machine);
         }
     }
 }

@@ -28,6 +28,7 @@ mod resources;
 mod rewrite;
 mod runtime;
 mod script;
+mod spares;
 mod verdict;
 
 pub use error::{HostFault, LoadError};

@@ -1,28 +1,34 @@
 //! A module that is ready to run: compiled, prepared and described.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
+use reprise_store::{Store, Tables};
+use reprise_types::input::Invocation;
 use reprise_types::limits::MAX_PATCHED_COLUMNS;
 use reprise_types::line_table::LineTable;
 use reprise_types::upgrade::{Declarations, Heritage, Version};
 use reprise_types::{
-    Bytes, Failure, FailureKind, Features, Reducer, Revision, Schema, Trigger, abi, probe, wire,
+    Bytes, Failure, FailureKind, Features, Reducer, ReducerId, Revision, Schema, Signature,
+    Trigger, abi, probe, wire,
 };
 use wasmtime::{InstancePre, Linker, Trap};
 
 use crate::host::Host;
 use crate::image::Image;
-use crate::limits::{LOAD_BUDGET_US, MAX_SPARE_INSTANCES, PAGE_BYTES};
+use crate::limits::{LOAD_BUDGET_US, PAGE_BYTES};
 use crate::machine::Machine;
 use crate::profiler::Sampling;
 use crate::resources::Resources;
+use crate::spares::Spares;
 use crate::{HostFault, LoadError, deep, price, script};
 
 /// A published module, shared by all the worlds that run it.
 pub struct Module {
     hash: [u8; 32],
-    schema: Arc<Schema>,
+    /// They have its schema, and no rows.
+    empty_tables: Tables,
+    /// What a gateway calls each reducer in the log, if anyone may call it.
+    open_names: Vec<(String, ReducerId)>,
     schema_hash: [u8; 32],
     declarations: Arc<Declarations>,
     linked: InstancePre<Host>,
@@ -36,8 +42,7 @@ pub struct Module {
     pub(crate) lines: LineTable,
     /// Only a profiler's runtime gives it this.
     pub(crate) sampling: Option<Box<Sampling>>,
-    /// A machine that has been reset is as good as new, and saves a round of system calls.
-    spares: Mutex<Vec<(Machine, SparePlace)>>,
+    spares: Spares,
 }
 
 /// A module's machine code. Its clones share it.
@@ -47,25 +52,6 @@ pub(crate) struct Compiled {
     /// Whether no frame takes more of the native stack than it is counted as.
     pub(crate) has_true_weights: bool,
     pub(crate) resources: Resources,
-}
-
-/// Each machine reserves gigabytes of addresses, so spares are counted over the whole process.
-static SPARES: AtomicUsize = AtomicUsize::new(0);
-
-/// One of those.
-struct SparePlace;
-
-impl SparePlace {
-    fn take() -> Option<Self> {
-        let place = Self;
-        (SPARES.fetch_add(1, Relaxed) < MAX_SPARE_INSTANCES).then_some(place)
-    }
-}
-
-impl Drop for SparePlace {
-    fn drop(&mut self) {
-        SPARES.fetch_sub(1, Relaxed);
-    }
 }
 
 /// About the most that a byte of a packed schema takes once it has been read.
@@ -101,7 +87,8 @@ impl Module {
             sampling: None,
             hash,
             schema_hash: Self::hash_of(&wire::encode(&schema)),
-            schema: Arc::new(schema),
+            open_names: open_names(&schema),
+            empty_tables: Store::new(Arc::new(schema)).freeze(),
             declarations: Arc::new(Declarations {
                 module: hash,
                 heritage,
@@ -115,7 +102,7 @@ impl Module {
             image,
             resources,
             fits_the_stack,
-            spares: Mutex::default(),
+            spares: Spares::default(),
         })
     }
 
@@ -130,8 +117,21 @@ impl Module {
     }
 
     /// What the module declares. It has passed [`Schema::check`].
+    #[inline]
     pub fn schema(&self) -> &Arc<Schema> {
-        &self.schema
+        self.empty_tables.schema()
+    }
+
+    /// What its worlds [share the definitions](Store::share_definitions) of.
+    pub fn empty_tables(&self) -> &Tables {
+        &self.empty_tables
+    }
+
+    /// The reducer with this name and signature, if anyone may call it. Most calls need no other look at either.
+    #[inline]
+    pub fn open_reducer(&self, signed_name: &str) -> Option<ReducerId> {
+        let open = self.open_names.iter().find(|it| it.0 == signed_name);
+        open.map(|it| it.1)
     }
 
     /// The encoded [`Vocabulary`](reprise_types::type_names::Vocabulary), if it has one. A node never reads it.
@@ -146,7 +146,7 @@ impl Module {
 
     /// A world that is rebuilt because a bit has flipped in its schema must not be given the same again.
     pub(crate) fn is_intact(&self) -> bool {
-        Self::hash_of(&wire::encode(&*self.schema)) == self.schema_hash
+        Self::hash_of(&wire::encode(&**self.schema())) == self.schema_hash
     }
 
     /// What it says of its tables' earlier forms.
@@ -162,7 +162,7 @@ impl Module {
     /// All that an upgrade from it or to it is reviewed by.
     pub fn version(&self) -> Version<'_> {
         Version {
-            schema: &self.schema,
+            schema: self.schema(),
             declarations: &self.declarations,
         }
     }
@@ -179,7 +179,7 @@ impl Module {
             return Features::SINCE.declared_resources;
         }
         if self
-            .schema
+            .schema()
             .tables
             .iter()
             .any(|it| it.columns.len() > MAX_PATCHED_COLUMNS)
@@ -192,7 +192,7 @@ impl Module {
         if self.can_reach_outside() {
             return Features::SINCE.reaches_outside;
         }
-        if self.schema.connect_takes_account() {
+        if self.schema().connect_takes_account() {
             return Features::SINCE.connect_takes_account;
         }
         match self.imports("scan_box") || self.imports("count_range") {
@@ -212,7 +212,7 @@ impl Module {
                 Trigger::Message | Trigger::Outcome | Trigger::Webhook
             )
         };
-        self.imports_outside() || self.schema.reducers.iter().any(hears)
+        self.imports_outside() || self.schema().reducers.iter().any(hears)
     }
 
     pub(crate) fn imports_outside(&self) -> bool {
@@ -231,14 +231,18 @@ impl Module {
     /// Roughly the memory that keeping it takes: its code, its schema, its image, and its spare machines.
     pub(crate) fn bytes(&self) -> usize {
         let code = self.linked.module().image_range();
-        let spares = self.spares.lock().expect("counting does not panic").len();
         let schema =
-            wire::encode(&*self.schema).len() * MEMORY_PER_SCHEMA_BYTE + self.vocabulary.len();
+            wire::encode(&**self.schema()).len() * MEMORY_PER_SCHEMA_BYTE + self.vocabulary.len();
         let lines = self.lines.names.len() + size_of_val(&self.lines.frames[..]);
         code.end.addr() - code.start.addr()
             + schema
             + lines
-            + self.image.memory.len() * (1 + spares)
+            + self.image.memory.len() * (1 + self.spare_machines())
+    }
+
+    /// How many of its machines no world is using.
+    pub fn spare_machines(&self) -> usize {
+        self.spares.len()
     }
 
     pub(crate) fn image(&self) -> &Image {
@@ -274,12 +278,11 @@ impl Module {
     }
 
     /// A machine in the state of the image.
-    pub(crate) fn take_machine(&self) -> Result<Machine, HostFault> {
-        let spare = self.spares.lock().expect("popping does not panic").pop();
-        if let Some((machine, _)) = spare {
+    pub(crate) fn take_machine(&self) -> Result<Box<Machine>, HostFault> {
+        if let Some(machine) = self.spares.take() {
             return Ok(machine);
         }
-        let mut machine = Machine::new(&self.linked)?;
+        let mut machine = Box::new(Machine::new(&self.linked)?);
         machine.adopt(&self.image)?;
         Ok(machine)
     }
@@ -291,20 +294,29 @@ impl Module {
         Ok(machine)
     }
 
-    /// Keeps a machine that is in the state of the image.
-    pub(crate) fn give_back(&self, machine: Machine) {
+    /// Keeps a machine that is in the state of the image, or returns it if there is no room.
+    pub(crate) fn give_back(&self, machine: Box<Machine>) -> Option<Box<Machine>> {
         // With that bug, a spare would carry one simulation's memory into another.
-        let is_clean = !probe::planted("skip-memory-reset");
-        let mut spares = self.spares.lock().expect("pushing does not panic");
-        // A machine keeps all the declared memory that its calls have touched.
-        let is_small = self.resources.memory_bytes().is_none();
-        if is_clean
-            && (is_small || spares.is_empty())
-            && let Some(place) = SparePlace::take()
-        {
-            spares.push((machine, place));
+        if probe::planted("skip-memory-reset") {
+            return Some(machine);
         }
+        // A machine keeps all the declared memory that its calls have touched.
+        let most = self.declared_memory_bytes().map_or(usize::MAX, |_| 1);
+        self.spares.put(machine, most)
     }
+}
+
+fn open_names(schema: &Schema) -> Vec<(String, ReducerId)> {
+    let name = |reducer: &Reducer| {
+        let invocation = Invocation {
+            reducer: reducer.name.clone(),
+            arguments: Bytes::new(),
+        };
+        invocation.signed(Signature::of(reducer)).reducer
+    };
+    let reducers = schema.reducers.iter().zip((0..).map(ReducerId));
+    let open = reducers.filter(|(it, _)| it.trigger == Trigger::Anyone);
+    open.map(|(reducer, id)| (name(reducer), id)).collect()
 }
 
 /// Returns the image that every call starts from, and the module's description.

@@ -37,6 +37,10 @@ pub(crate) const TRAIL_STOPS: usize = 19;
 pub(crate) const PREFETCHED_STOPS: usize = 64;
 /// The most that is fetched of one place: a whole leaf of a usual index.
 pub(crate) const MAX_PREFETCH_BYTES: usize = 2047;
+/// The tables whose trees are fetched at the start of an entry.
+pub(crate) const WARMED_TABLES: usize = 32;
+/// About how many rows a call writes.
+pub const USUAL_CHANGES: usize = 3;
 /// A list of changes keeps its room only if that is for no more than this many.
 const KEPT_CHANGES: usize = 1 << 11;
 

@@ -10,6 +10,7 @@ use reprise_types::{Index, IndexId, Table, Type, row};
 use crate::WriteError;
 use crate::tree::{Layout, compare};
 
+#[derive(PartialEq)]
 pub(crate) struct Plan {
     pub(crate) definition: Table,
     /// The size of every row, if all the columns are numbers. Then size is all there is to check.

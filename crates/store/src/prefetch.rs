@@ -14,6 +14,19 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// The same for all of a struct, however large.
+#[inline(always)]
+pub fn prefetch_whole<T>(value: &T) {
+    prefetch_lines(value, size_of::<T>().div_ceil(CACHE_LINE_BYTES) + 1);
+}
+
+/// The same for the places where a list's next few items will go.
+#[inline]
+pub fn prefetch_room<T>(list: &[T], items: usize) {
+    let lines = (items * size_of::<T>()).div_ceil(CACHE_LINE_BYTES);
+    prefetch_lines(list.as_ptr_range().end, lines);
+}
+
 /// Starts to bring some cache lines in, from any address.
 #[inline(always)]
 pub fn prefetch_lines<T>(first: *const T, count: usize) {

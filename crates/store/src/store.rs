@@ -7,8 +7,9 @@ use std::sync::Arc;
 use reprise_types::upgrade::Plan;
 use reprise_types::{IndexId, Revision, Schema, TableId, Visibility, probe};
 
-use crate::limits::free_unusual_room;
+use crate::limits::{USUAL_CHANGES, free_unusual_room};
 use crate::partial_index::PartialIndex;
+use crate::prefetch::{prefetch, prefetch_room, prefetch_whole};
 use crate::table::{Scratch, StoredTable};
 use crate::trail::{Lookups, Recorder};
 use crate::tree::{Aids, Generation, Hints};
@@ -97,6 +98,29 @@ impl Store {
             hints: Hints::default(),
             recorder: Recorder::default(),
         }
+    }
+
+    /// Uses another view's schema and plans, where they are equal to its own. Worlds of one module then keep each
+    /// other's in the cache.
+    pub fn share_definitions(&mut self, other: &Tables) {
+        if self.tables.schema == other.schema {
+            self.tables.schema = other.schema.clone();
+        }
+        for (own, other) in self.tables.tables.iter_mut().zip(&other.tables) {
+            if own.plan == other.plan {
+                own.plan = other.plan.clone();
+            }
+        }
+    }
+
+    /// Starts to fetch its own fields, its hints, and what it knows of each table.
+    #[inline]
+    pub fn warm(&self) {
+        prefetch_whole(self);
+        prefetch(&self.tables.tables[..]);
+        prefetch_room(&self.changes, USUAL_CHANGES);
+        prefetch_room(&self.scratch.key[..0], 1);
+        prefetch_room(&self.scratch.entry[..0], 1);
     }
 
     /// The rows as they are now, with the open transaction's writes.

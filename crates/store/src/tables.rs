@@ -47,6 +47,7 @@ impl Tables {
     }
 
     /// What the tables are.
+    #[inline]
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema
     }

@@ -2,7 +2,7 @@
 //!
 //! A lookup in a large table is a chain of cache misses, each of which must end before the next can
 //! begin. But a player's next move reads much the same rows as their last. So those are fetched while earlier
-//! transactions run, a [`Level`] during each.
+//! transactions run, a [`Level`] during each, and are then found by the same paths with no search.
 //!
 //! A trail holds paths and not addresses, since every node that is written after a frozen view moves. It is only
 //! ever a hint: a path that has gone stale fetches something useless, and nothing that can be observed depends on any.
@@ -49,7 +49,7 @@ pub enum Level {
 /// The end of one lookup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Stop {
-    /// The start of the path to its leaf, which is all of it in a tree of up to a billion leaves.
+    /// The start of the path to its entry, which is all of it under five branches, and reaches the leaf under six.
     path: u32,
     /// The table, and under it the index.
     tree: u16,
@@ -68,7 +68,7 @@ impl Trail {
         }
     }
 
-    /// Makes room for the next transaction's reads.
+    /// Makes room for the next transaction's reads. Each tries the path of the stop that it replaces, before it searches.
     #[inline]
     pub fn clear(&mut self) {
         self.length.set(0);
@@ -103,13 +103,25 @@ impl Lookups {
 }
 
 impl Recorder {
+    /// The stop that the next will take the place of.
     #[inline]
-    pub(crate) fn note(&self, stop: Stop) {
+    pub(crate) fn upcoming(&self) -> Option<Stop> {
+        self.trail.stops.get(self.trail.length.get()).map(Cell::get)
+    }
+
+    /// Notes a lookup that needed no search.
+    #[inline]
+    pub(crate) fn retrace(&self, stop: Stop) {
         let Trail { length, stops } = &*self.trail;
         if let Some(place) = stops.get(length.get()) {
             place.set(stop);
             length.update(|length| length + 1);
         }
+    }
+
+    #[inline]
+    pub(crate) fn note(&self, stop: Stop) {
+        self.retrace(stop);
         if let Some(all) = &self.all {
             Self::keep(all, stop);
         }
@@ -130,10 +142,20 @@ impl Stop {
     pub(crate) fn new(table: TableId, index: IndexId, path: Path, depth: usize, tag: u8) -> Self {
         Self {
             path: path.start(),
-            tree: table.0.wrapping_mul(Self::INDEXES) | index.0,
+            tree: Self::tree(table, index),
             depth: depth as u8,
             tag,
         }
+    }
+
+    #[inline(always)]
+    fn tree(table: TableId, index: IndexId) -> u16 {
+        table.0.wrapping_mul(Self::INDEXES) | index.0
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_for(self, table: TableId, index: IndexId, tag: u8) -> bool {
+        (self.tree, self.tag) == (Self::tree(table, index), tag)
     }
 
     #[inline(always)]
@@ -191,6 +213,32 @@ mod tests {
                     .contains(&&key.to_be_bytes()[..])
             );
         }
+    }
+
+    #[test]
+    fn a_trail_has_the_rows_that_a_hint_led_to_and_leads_the_next_reads_with_no_search() {
+        let (tree, _) = read_tree();
+        let (kept, mut recorder) = (Hints::default(), Recorder::default());
+        // Returns how many stops were noted, and how many searches made.
+        let read = |hints: &Hints, recorder: &mut Recorder| {
+            recorder.trail.clear();
+            recorder.all = Some(RefCell::default());
+            let aids = Aids {
+                hints,
+                table: TableId(0),
+                index: IndexId::PRIMARY,
+                recorder: Some(recorder),
+            };
+            for key in [10_u32, 70_000, 150_000] {
+                tree.get(&key.to_be_bytes(), Some(aids)).unwrap();
+            }
+            let searches = recorder.all.take().unwrap().into_inner().len();
+            (recorder.trail.length.get(), searches)
+        };
+
+        assert_eq!(read(&kept, &mut Recorder::default()), (3, 3));
+        assert_eq!(read(&kept, &mut recorder), (3, 0));
+        assert_eq!(read(&Hints::default(), &mut recorder), (3, 0));
     }
 
     #[test]

@@ -28,7 +28,10 @@ pub struct GuestNews {
 impl World {
     /// What is free of those rooms, leaving out what is kept for newcomers.
     pub fn free_for_guests(&self) -> GuestBytes {
-        let limits = (self.room().quota_bytes, self.current_receipt_limit_bytes());
+        let limits = (
+            self.game.limits.quota_bytes(),
+            self.current_receipt_limit_bytes(),
+        );
         let (receipts, large_receipts) = self.keys.ledger().free_for_guests(limits);
         GuestBytes {
             receipts,

@@ -8,6 +8,7 @@ mod fingerprints;
 mod retention;
 mod steady_marks;
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
@@ -166,13 +167,15 @@ impl KeyedReceipt {
 }
 
 pub(crate) struct Keys {
-    store: Store,
+    store: Box<Store>,
     /// No one watches these rows, so this is emptied after every commit.
     changes: Vec<Change>,
     /// It counts only the receipts that are within their lifetime.
     ledger: Ledger,
     retained: Retained,
     holders: Holders,
+    /// What the committed rows say, once it has been asked. Every tick asks, and a look would miss the cache.
+    next_expiry: OnceCell<Option<Timestamp>>,
 }
 
 impl Keys {
@@ -188,11 +191,12 @@ impl Keys {
     fn over(store: Store) -> Self {
         let tables = store.freeze();
         let mut keys = Self {
-            store,
+            store: Box::new(store),
             changes: Vec::new(),
             ledger: Ledger::default(),
             retained: Retained::default(),
             holders: Holders::default(),
+            next_expiry: OnceCell::new(),
         };
         tables.rows(RECEIPTS).for_each(|row| keys.count(row, 1));
         keys
@@ -324,7 +328,13 @@ impl Keys {
     }
 
     pub(crate) fn next_expiry(&self) -> Option<Timestamp> {
-        self.oldest().map(|(_, expires)| expires)
+        debug_assert!(self.store.pending().is_empty());
+        *(self.next_expiry).get_or_init(|| self.oldest().map(|(_, expires)| expires))
+    }
+
+    /// Whether a tick would leave every row as it is.
+    pub(crate) fn is_quiet_through(&self, cutoff: Timestamp) -> bool {
+        self.retained_bytes() == 0 && self.next_expiry().is_none_or(|it| it > cutoff)
     }
 
     /// Drops a tick's share of the receipts whose time is up.
@@ -348,6 +358,7 @@ impl Keys {
     }
 
     fn commit(&mut self) {
+        self.next_expiry.take();
         self.store.commit(&mut self.changes);
         let mut changes = std::mem::take(&mut self.changes);
         for Change { before, after, .. } in changes.drain(..) {

@@ -180,8 +180,8 @@ pub(crate) const MAX_FORMER_BYTES: usize = 256 << 10;
 pub(crate) const MAX_FORMS_TRIED: usize = 16;
 /// What a buffer for one row may keep between transactions.
 pub(crate) const MAX_IDLE_ROW_BYTES: usize = 1024;
-/// The timers of one table whose rows are brought into the cache together.
-pub(crate) const TIMERS_WARMED: usize = 16;
+/// A timer's rows are brought into the cache no sooner than this, or they would be gone again before it fires.
+pub(crate) const TIMERS_WARMED_AHEAD: Duration = Duration::from_millis(2);
 /// How long an upgrade that changes a table's keys waits for the jobs that are part way through it.
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.

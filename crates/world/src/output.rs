@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reprise_sandbox::{Event, Finished};
 use reprise_store::free_unusual_room;
-use reprise_store::{Change, Row};
+use reprise_store::{Change, Row, USUAL_CHANGES, prefetch_room};
 use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
@@ -229,6 +229,15 @@ impl Output {
         self.has_leapt = false;
         self.plan = None;
         self.spent.clear();
+    }
+
+    /// Starts to fetch the places where the next call's output will go.
+    #[inline]
+    pub(crate) fn warm(&self) {
+        prefetch_room(&self.changes, USUAL_CHANGES);
+        prefetch_room(&self.footprints, USUAL_CHANGES);
+        prefetch_room(&self.notices, 1);
+        prefetch_room(&self.runs, 1);
     }
 
     /// Whether the present part of a batch must end.

@@ -106,6 +106,7 @@ impl World {
         out: &mut Output,
         mut after_each: impl FnMut(&Output),
     ) -> Result<bool, HostFault> {
+        self.warm(out);
         if !batch.inputs.is_empty() {
             self.clock.begin_batch(batch);
         }
@@ -116,6 +117,7 @@ impl World {
                 break;
             }
         }
+        self.game.rest();
         whereabouts::move_to(None);
         Ok(*done == batch.inputs.len())
     }

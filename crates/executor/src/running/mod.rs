@@ -24,6 +24,7 @@ use reprise_actor::{
 };
 use reprise_query::Event;
 use reprise_snapshot::Label;
+use reprise_store::prefetch_whole;
 use reprise_types::input::{Batch, Input};
 use reprise_types::upgrade::Standing;
 use reprise_types::{BatchDecoder, LogIndex, Moment, Position, WorldId, whereabouts};
@@ -193,6 +194,8 @@ impl Running {
 
     /// Takes entries, for [`go_on`](Self::go_on) to run.
     pub(super) fn accept(&mut self, first: LogIndex, entries: Vec<Entry>, at: Moment) {
+        // It has as a rule gone cold since its last turn.
+        prefetch_whole(self);
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
         if self
             .rested_at

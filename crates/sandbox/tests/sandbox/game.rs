@@ -145,7 +145,7 @@ pub(crate) const CONTEXT: CallContext<'static> = CallContext {
 pub(crate) struct Game {
     pub(crate) store: Box<Store>,
     pub(crate) emitted: Emitted,
-    instance: Instance,
+    pub(crate) instance: Instance,
 }
 
 impl Game {

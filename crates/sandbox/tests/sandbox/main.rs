@@ -10,3 +10,4 @@ mod loading;
 mod reset;
 mod resources;
 mod runaways;
+mod spares;

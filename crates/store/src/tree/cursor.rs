@@ -26,7 +26,11 @@ impl Tree {
         let leaf = descend(&mut path, &self.root, |branch| {
             key.map_or(branch.children.len() - 1, |key| branch.route(key))
         });
-        let place = key.map_or(leaf.len(), |key| leaf.rank(self.layout, key));
+        let place = match key {
+            None => leaf.len(),
+            Some(Probe { key: [], .. }) => 0,
+            Some(key) => leaf.rank(self.layout, key),
+        };
         Cursor { path, leaf, place }
     }
 }

@@ -9,7 +9,7 @@ use reprise_types::{IndexId, TableId};
 
 use super::layout::{MIX, Probe};
 use crate::limits::{BRANCH_CHILDREN, HINTS, LEAF_ENTRIES, MAX_DEPTH};
-use crate::trail::Recorder;
+use crate::trail::{Recorder, Stop};
 
 /// The place of a child in each branch from the root down, and then that of an entry in its leaf.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +44,19 @@ impl Aids<'_> {
     #[inline]
     pub(crate) fn keeps_all(&self) -> bool {
         self.recorder.is_some_and(|it| it.all.is_some())
+    }
+
+    /// Where the last transaction like this one found its key at this point, if that key may be the same.
+    #[inline(always)]
+    pub(super) fn expected(&self, tag: u8) -> Option<Path> {
+        let stop = self.recorder?.upcoming()?;
+        stop.is_for(self.table, self.index, tag)
+            .then(|| stop.path())
+    }
+
+    #[inline(always)]
+    pub(super) fn stop(&self, path: Path, depth: usize, tag: u8) -> Stop {
+        Stop::new(self.table, self.index, path, depth, tag)
     }
 }
 

@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 pub(super) const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Where an entry's key and value are. All of a tree's entries have the same layout.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Layout {
     /// The key is a prefix of fixed size and the value is a suffix. They may overlap: a row that
     /// starts with its key is an entry as it stands.

@@ -80,8 +80,7 @@ impl Tree {
     /// The lowest key, if there is any.
     #[inline]
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
-        let leaf = self.root.descend(|_| 0);
-        (leaf.len() > 0).then(|| self.layout.key(leaf.entry(0)))
+        (self.weight > 0).then(|| self.root.first_key(self.layout))
     }
 
     /// The size of the leaf that `key` belongs in.

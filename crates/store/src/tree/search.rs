@@ -6,7 +6,6 @@ use super::hints::{Aids, Path};
 use super::layout::Probe;
 use super::{Node, Tree};
 use crate::limits::{MAX_DEPTH, SCAN_BATCH_ROWS};
-use crate::trail::Stop;
 
 /// An entry, and the way to it. The way is good until an entry is added to the tree or removed.
 pub(crate) type Found<'a> = (Path, &'a [u8]);
@@ -23,15 +22,21 @@ impl Tree {
     pub(crate) fn find(&self, key: &[u8], aids: Option<Aids<'_>>) -> Option<Found<'_>> {
         let probe = Probe::new(key);
         let Some(aids) = aids else {
-            return self.search(probe, None);
+            return self.search(probe).1;
         };
-        let hint = aids.hints.of(aids.table, probe);
-        // What a hint leads to was read a moment ago, and so is on this trail already or is popular.
-        if let Some(found) = hint.get().and_then(|path| self.follow(path, probe)) {
+        let (hint, tag) = (aids.hints.of(aids.table, probe), probe.tag());
+        let known = aids.expected(tag).or_else(|| hint.get());
+        if let Some((depth, found)) = known.and_then(|path| self.follow(path, probe)) {
+            aids.recorder
+                .inspect(|it| it.retrace(aids.stop(found.0, depth, tag)));
+            hint.set(found.0);
             return Some(found);
         }
-        self.search(probe, Some(aids))
-            .inspect(|&(path, _)| hint.set(path))
+        let ((to_leaf, depth), found) = self.search(probe);
+        let path = found.map_or(to_leaf, |(path, _)| path);
+        aids.recorder
+            .inspect(|it| it.note(aids.stop(path, depth, tag)));
+        found.inspect(|_| hint.set(path))
     }
 
     /// Replaces each key, all of which must be there, with its value.
@@ -68,22 +73,25 @@ impl Tree {
         }
     }
 
-    /// The entry at the end of any path, if there is one and it has the key.
+    /// The entry at the end of any path, if there is one and it has the key, and how many branches are above it.
     #[inline(always)]
-    fn follow(&self, path: Path, probe: Probe<'_>) -> Option<Found<'_>> {
-        let (mut node, mut rest) = (&self.root, path);
+    fn follow(&self, path: Path, probe: Probe<'_>) -> Option<(usize, Found<'_>)> {
+        let (mut node, mut rest, mut depth) = (&self.root, path, 0);
         loop {
             match node {
                 Node::Branch(branch) => node = branch.children.get(rest.take_child())?,
                 Node::Leaf(leaf) => {
-                    return Some((path, leaf.entry_with(self.layout, rest.entry(), probe)?));
+                    let entry = leaf.entry_with(self.layout, rest.entry(), probe)?;
+                    return Some((depth, (path, entry)));
                 }
             }
+            depth += 1;
         }
     }
 
+    /// The way to the leaf that a key belongs in, with its length, and the key's entry.
     #[inline(always)]
-    fn search(&self, probe: Probe<'_>, aids: Option<Aids<'_>>) -> Option<Found<'_>> {
+    fn search(&self, probe: Probe<'_>) -> ((Path, usize), Option<Found<'_>>) {
         let (mut node, mut path, mut depth) = (&self.root, Path::default(), 0);
         let leaf = loop {
             match node {
@@ -96,16 +104,8 @@ impl Tree {
             }
         };
         assert!(depth <= MAX_DEPTH, "no memory holds so deep a tree");
-        if let Some(Aids {
-            table,
-            index,
-            recorder: Some(recorder),
-            ..
-        }) = aids
-        {
-            recorder.note(Stop::new(table, index, path, depth, probe.tag()));
-        }
-        let (place, entry) = leaf.find(self.layout, probe)?;
-        Some((path.then(depth, place), entry))
+        let found = leaf.find(self.layout, probe);
+        let found = found.map(|(place, entry)| (path.then(depth, place), entry));
+        ((path, depth), found)
     }
 }

@@ -33,6 +33,14 @@ impl Tree {
         }
     }
 
+    /// Starts to fetch the lowest entry.
+    #[inline]
+    pub(crate) fn warm_first(&self) {
+        if self.weight > 0 {
+            self.root.descend(|_| 0).prefetch_first();
+        }
+    }
+
     /// Starts to fetch one level of the way to a stop, which may be of another tree.
     #[inline(always)]
     pub(crate) fn warm_stop(&self, stop: Stop, level: Level) {

@@ -4,6 +4,7 @@
 mod plain;
 mod stories;
 mod tables;
+mod warming;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

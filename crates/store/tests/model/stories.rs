@@ -22,7 +22,7 @@ fn note(id: u8, bytes: usize) -> Vec<u8> {
     )
 }
 
-fn store_of_numbers(numbers: impl Iterator<Item = u32>) -> Store {
+pub(crate) fn store_of_numbers(numbers: impl Iterator<Item = u32>) -> Store {
     let mut store = Store::new(checked(vec![table(
         "number",
         &[Type::U32, Type::U32],

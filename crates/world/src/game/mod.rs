@@ -31,7 +31,7 @@ use reprise_sandbox::{
     CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Ending, Finished, HostFault,
     Instance, Runtime,
 };
-use reprise_store::{IndexPredicate, Store, Tables, Trail};
+use reprise_store::{IndexPredicate, Store, Tables, Trail, prefetch};
 use reprise_types::input::Invocation;
 use reprise_types::upgrade::Declarations;
 use reprise_types::{
@@ -159,7 +159,10 @@ impl Game {
         Self::new(runtime, Store::new(directory::schema()), Rules::Directory)
     }
 
-    fn new(runtime: Arc<Runtime>, store: Store, rules: Rules) -> Self {
+    fn new(runtime: Arc<Runtime>, mut store: Store, rules: Rules) -> Self {
+        if let Rules::Module(live) | Rules::Restoring(live) = &rules {
+            store.share_definitions(live.instance.module().empty_tables());
+        }
         Self {
             runtime,
             store: Box::new(store),
@@ -278,6 +281,24 @@ impl Game {
     pub(crate) fn release_touched_memory(&mut self) {
         if let Rules::Module(live) | Rules::Restoring(live) = &mut self.rules {
             live.instance.release_touched_memory();
+        }
+    }
+
+    /// See [`Instance::rest`].
+    pub(crate) fn rest(&mut self) {
+        if let Rules::Module(live) = &mut self.rules {
+            live.instance.rest();
+        }
+    }
+
+    /// Starts to fetch what any transaction reads first.
+    #[inline]
+    pub(crate) fn warm(&self) {
+        prefetch(&*self.outside);
+        if let Rules::Module(live) = &self.rules {
+            prefetch::<Live>(live);
+            self.store.warm();
+            prefetch(&live.timer_tables[..]);
         }
     }
 

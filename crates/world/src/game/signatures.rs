@@ -1,8 +1,7 @@
 //! What each of the live module's reducers takes and returns, in the forms that calls are checked
 //! against and that receipts keep.
 
-use reprise_types::input::Invocation;
-use reprise_types::{Bytes, Reducer, ReducerId, Schema, Signature, Trigger, Type, wire};
+use reprise_types::{Bytes, Reducer, ReducerId, Schema, Signature, Type, wire};
 
 use super::{Game, Rules};
 use crate::limits::MAX_KEPT_TYPE_BYTES;
@@ -10,8 +9,6 @@ use crate::limits::MAX_KEPT_TYPE_BYTES;
 /// One reducer's.
 pub(super) struct Signed {
     signature: Signature,
-    /// What a gateway calls it in the log, if anyone may call it.
-    open_name: Option<String>,
     /// The type of its result, encoded, if that is short enough to keep.
     returns: Option<Bytes>,
 }
@@ -21,28 +18,20 @@ impl Signed {
         let is_short = |it: &Bytes| it.len() <= MAX_KEPT_TYPE_BYTES;
         let signed = |reducer: &Reducer| Self {
             signature: Signature::of(reducer),
-            open_name: (reducer.trigger == Trigger::Anyone).then(|| signed_name(reducer)),
             returns: Some(wire::encode(&reducer.returns).into()).filter(is_short),
         };
         schema.reducers.iter().map(signed).collect()
     }
 }
 
-fn signed_name(reducer: &Reducer) -> String {
-    let invocation = Invocation {
-        reducer: reducer.name.clone(),
-        arguments: Bytes::new(),
-    };
-    invocation.signed(Signature::of(reducer)).reducer
-}
-
 impl Game {
-    /// The reducer with this name and signature, if anyone may call it. Most calls need no other look at either.
+    /// See [`Module::open_reducer`](reprise_sandbox::Module::open_reducer).
     #[inline]
     pub(super) fn open_reducer(&self, signed_name: &str) -> Option<ReducerId> {
-        let mut names = self.signed().iter().map(|it| it.open_name.as_deref());
-        let place = names.position(|it| it == Some(signed_name))?;
-        Some(ReducerId(place as u16))
+        match &self.rules {
+            Rules::Module(live) => live.instance.module().open_reducer(signed_name),
+            Rules::Unpublished | Rules::Directory | Rules::Restoring(_) => None,
+        }
     }
 
     #[inline]

@@ -15,10 +15,12 @@ impl Game {
         if !Features::at(clock.revision).timers_pass_a_burst {
             return Vec::new();
         }
-        let later = (clock.time + Duration::from_micros(1)).to_packed();
-        let due = KeyRange::new(Bound::Unbounded, Bound::Excluded(&later));
         let tables = self.tables_with_timers_due(kinds, clock.time);
-        let bursts = tables.filter(|&(table, index)| {
+        let large =
+            tables.filter(|&(table, _)| self.tables().len(table) > MAX_ORDERED_TIMERS as u64);
+        let bursts = large.filter(|&(table, index)| {
+            let later = (clock.time + Duration::from_micros(1)).to_packed();
+            let due = KeyRange::new(Bound::Unbounded, Bound::Excluded(&later));
             let mut keys = self.tables().scan(table, index, &due, Direction::Forward);
             keys.nth(MAX_ORDERED_TIMERS).is_some()
         });

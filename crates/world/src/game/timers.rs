@@ -14,7 +14,7 @@ use super::{Game, Rules, cost};
 use crate::clock::Clock;
 use crate::limits::{
     MAX_IDLE_ROW_BYTES, MAX_ORDERED_TIMERS, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US,
-    TIMER_PAUSE_FACTOR, TIMERS_WARMED,
+    TIMER_PAUSE_FACTOR, TIMERS_WARMED_AHEAD,
 };
 use crate::{Output, Pause};
 
@@ -30,6 +30,8 @@ pub(super) struct TimerTable {
     period_column: Option<u16>,
     /// How many of its first rows have been brought into the cache. It is no part of the state.
     warm_rows: Cell<usize>,
+    /// Another table in which its reducer has written the row with the timer's primary key. Nor is this.
+    companion: Cell<Option<TableId>>,
 }
 
 /// A timer while its reducer runs.
@@ -72,6 +74,7 @@ impl TimerTable {
                 trigger: schema.reducer(reducer).trigger,
                 period_column: every,
                 warm_rows: Cell::new(0),
+                companion: Cell::new(None),
             }),
             _ => None,
         };
@@ -90,17 +93,38 @@ impl TimerTable {
         }
     }
 
-    /// Looks up the next several rows side by side, which takes little longer than one alone.
-    fn warm(&self, tables: &Tables) {
+    /// Looks up the rows of the next several timers side by side, which takes little longer than one alone.
+    fn warm(&self, tables: &Tables, now: Timestamp) {
         if self.warm_rows.get() == 0 {
-            let mut rows = tables.scan(self.id, self.index, &KeyRange::all(), Direction::Forward);
-            self.warm_rows.set(rows.first_rows(TIMERS_WARMED).count());
+            let is_soon = |key: &[u8]| due_in(key) <= now + TIMERS_WARMED_AHEAD;
+            let others = self.companion.get().into_iter();
+            (self.warm_rows).set(tables.warm_first_rows((self.id, self.index), others, is_soon));
         }
         self.warm_rows.update(|rows| rows.saturating_sub(1));
     }
 }
 
 impl Game {
+    /// Starts to fetch each table's first timer, which a tick and the node both ask for.
+    #[inline]
+    pub(crate) fn warm_timers(&self) {
+        for table in self.timer_tables() {
+            self.tables().warm_first_key(table.id, table.index);
+        }
+    }
+
+    /// Takes the changes of one firing, of which the first is to the timer's own row.
+    fn note_companion(&self, changes: &[Change]) {
+        let Some((own, others)) = changes.split_first() else {
+            return;
+        };
+        let table = self.timer_tables().iter().find(|it| it.id == own.table);
+        let other = (others.iter()).find(|it| it.table != own.table && it.key == own.key);
+        if let Some((table, other)) = table.zip(other) {
+            table.companion.set(Some(other.table));
+        }
+    }
+
     pub(crate) fn next_timer(&self, kinds: &[Trigger]) -> Option<Timestamp> {
         self.first_timers(kinds)
             .map(|timer| self.ready_at(timer))
@@ -190,7 +214,8 @@ impl Game {
         let backlog = is_overdue.then(|| self.count_timers());
         let TimerTable { id, reducer, .. } = *timer.table;
         let table = self.tables().schema().table(id);
-        timer.table.warm(self.tables());
+        timer.table.warm(self.tables(), clock.time);
+        let first_change = out.changes.len();
         let row = Row::from(timer.row(table, &self.store));
         let mut scratch = self.scratch.take();
 
@@ -231,6 +256,7 @@ impl Game {
         self.store.set_fired_timer(fired);
         let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         self.store.set_fired_timer(None);
+        self.note_companion(out.changes.get(first_change..).unwrap_or_default());
         if let Err(failure) = &finished.result
             && !repeats
             && Features::at(clock.revision).keeps_failed_timers
@@ -306,19 +332,24 @@ impl Game {
     /// Each table's least by due time, and then by primary key.
     #[inline]
     fn first_timers(&self, kinds: &[Trigger]) -> impl Iterator<Item = Timer<'_>> {
-        let running = match &self.rules {
-            Rules::Module(live) if !live.is_paused => &live.timer_tables[..],
-            _ => &[],
-        };
-        let running = running
+        let running = self
+            .timer_tables()
             .iter()
             .filter(|table| kinds.contains(&table.trigger));
         running.filter_map(|table| {
             let key = self.tables().first_key(table.id, table.index)?;
-            let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
-            let place = Place::Key(key);
+            let (due, place) = (due_in(key), Place::Key(key));
             Some(Timer { due, table, place })
         })
+    }
+
+    /// There are none while no timer may fire.
+    #[inline]
+    fn timer_tables(&self) -> &[TimerTable] {
+        match &self.rules {
+            Rules::Module(live) if !live.is_paused => &live.timer_tables,
+            _ => &[],
+        }
     }
 }
 
@@ -351,6 +382,12 @@ impl<'a> Timer<'a> {
         out.extend_from_slice(&row[start + due.len()..]);
         Some(next)
     }
+}
+
+/// The time that a key of an index of due times starts with.
+#[inline]
+fn due_in(key: &[u8]) -> Timestamp {
+    Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked")
 }
 
 fn read<T: Data>(table: &Table, row: &[u8], place: u16) -> T {

@@ -102,6 +102,9 @@ impl World {
     }
 
     pub(super) fn expire_keys(&mut self, cutoff: Timestamp, out: &mut Output) {
+        if self.keys.is_quiet_through(cutoff) {
+            return;
+        }
         if !self.retains_keys() {
             return self.keys.expire(cutoff);
         }
@@ -133,7 +136,7 @@ impl World {
     }
 
     fn usual_retention_room(&self) -> u64 {
-        room(self.room().quota_bytes, self.revision()) / ROOM_PER_RETAINED_BYTE
+        room(self.game.limits.quota_bytes(), self.revision()) / ROOM_PER_RETAINED_BYTE
     }
 
     /// It stops growing while the world's nodes are nearly full.

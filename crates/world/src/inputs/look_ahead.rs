@@ -1,6 +1,19 @@
 //! Fetching what the next few calls will read, while earlier ones run.
 
-use reprise_store::{Level, Tables, Trail};
+use reprise_store::{Level, Tables, Trail, prefetch_whole};
+
+use crate::{Output, World};
+
+impl World {
+    /// A node's other worlds push this one out of the cache between its entries. What every entry reads is
+    /// therefore asked for at once, and not by one miss after another.
+    #[inline]
+    pub(crate) fn warm(&self, out: &Output) {
+        prefetch_whole(self);
+        self.game.warm();
+        out.warm();
+    }
+}
 
 /// The trails of the calls that come next.
 #[derive(Default)]

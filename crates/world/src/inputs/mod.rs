@@ -48,6 +48,7 @@ impl World {
             _ => None,
         });
         self.sessions.expect(calls.clone());
+        self.tables().warm_trees();
 
         let (mut calls, mut ahead, mut last_session) = (calls, LookAhead::default(), None);
         let mut look_further = |world: &Self| {
@@ -57,6 +58,7 @@ impl World {
             ahead.push(next.and_then(|it| world.sessions.warm(it)), world.tables());
         };
         (0..LookAhead::CALLS).for_each(|_| look_further(self));
+        self.game.warm_timers();
         for (done, input) in inputs.iter().enumerate() {
             if out.is_full() {
                 return Ok(done);

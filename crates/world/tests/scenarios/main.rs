@@ -31,6 +31,7 @@ mod revisions;
 mod roles;
 mod scouting;
 mod sessions;
+mod sharing;
 mod sieving;
 mod sql_writes;
 mod stage;

@@ -76,6 +76,13 @@ impl Leaf {
         prefetch_lines(&raw const self.0.header, FRONT_LINES);
     }
 
+    /// The same and the first entry, which is at the far end.
+    #[inline]
+    pub(in crate::tree) fn prefetch_first(&self) {
+        self.prefetch();
+        prefetch_lines(self.0.slice.as_ptr_range().end.wrapping_sub(1), 1);
+    }
+
     /// Starts to fetch the entries that may have the key with this tag.
     #[inline]
     pub(in crate::tree) fn prefetch_entry(&self, tag: u8) {
