@@ -46,5 +46,5 @@ pub use row::Row;
 pub use store::{Change, Store};
 pub use table::WriteError;
 pub use tables::{Scan, Tables};
-pub use trail::{Level, Lookups, Trail};
+pub use trail::{Lookups, Trail};
 pub use tree::{Generation, Span, Sweep};

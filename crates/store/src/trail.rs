@@ -1,8 +1,8 @@
 //! Remembering where in the trees a transaction read, so that the next one like it need not wait.
 //!
 //! A lookup in a large table is a chain of cache misses, each of which must end before the next can
-//! begin. But a player's next move reads much the same rows as their last. So those are fetched while earlier
-//! transactions run, a [`Level`] during each, and are then found by the same paths with no search.
+//! begin. But a player's next move reads much the same rows as their last. So those are fetched for several
+//! transactions together, a [`Level`] at a time, and are then found by the same paths with no search.
 //!
 //! A trail holds paths and not addresses, since every node that is written after a frozen view moves. It is only
 //! ever a hint: a path that has gone stale fetches something useless, and nothing that can be observed depends on any.
@@ -16,7 +16,7 @@ use crate::limits::{PREFETCHED_STOPS, TRAIL_STOPS};
 use crate::tree::Path;
 
 /// The places that a transaction's first lookups read.
-#[derive(Clone, Default)]
+#[derive(Default)]
 #[repr(C)] // Keeps the length beside the stops that are always used.
 pub struct Trail {
     length: Cell<usize>,
@@ -37,13 +37,17 @@ pub(crate) struct Recorder {
 
 /// A part of the way to a row. To find where it is in memory, the part before it must be read.
 #[derive(Clone, Copy)]
-pub enum Level {
+pub(crate) enum Level {
     /// The branch above the leaf.
     Branch,
     /// What a search of the leaf reads first.
     Leaf,
     /// The row, or the entry of an index.
     Entry,
+}
+
+impl Level {
+    const ALL: [Self; 3] = [Self::Branch, Self::Leaf, Self::Entry];
 }
 
 /// The end of one lookup.
@@ -60,11 +64,14 @@ pub(crate) struct Stop {
 }
 
 impl Trail {
-    /// Starts to bring one level of all that was read into the cache.
-    #[inline(always)]
-    pub fn follow(&self, tables: &Tables, level: Level) {
-        for stop in &self.stops[..self.length.get()] {
-            stop.get().warm(tables, level);
+    /// Starts to bring all that they read into the cache. They go down a level at a time, and so wait for memory at once.
+    pub fn follow_each(trails: &[&Self], tables: &Tables) {
+        for level in Level::ALL {
+            for trail in trails {
+                for stop in &trail.stops[..trail.length.get()] {
+                    stop.get().warm(tables, level);
+                }
+            }
         }
     }
 
@@ -95,7 +102,7 @@ impl Lookups {
     /// Brings all that they read into the cache. Many go down a level at a time, and so wait for memory at once.
     pub fn prefetch(&self, tables: &Tables) {
         for stops in self.0.chunks(PREFETCHED_STOPS) {
-            for level in [Level::Branch, Level::Leaf, Level::Entry] {
+            for level in Level::ALL {
                 stops.iter().for_each(|stop| stop.warm(tables, level));
             }
         }
@@ -245,10 +252,10 @@ mod tests {
     fn a_trail_can_be_followed_once_its_tree_has_shrunk_or_its_table_has_gone() {
         let (_, trail) = read_tree();
         let no_tables = crate::Store::new(Default::default()).freeze();
-        for level in [Level::Branch, Level::Leaf, Level::Entry] {
+        for level in Level::ALL {
             Tree::new(LAYOUT).warm_stop(trail.stops[0].get(), level);
-            trail.follow(&no_tables, level);
         }
+        Trail::follow_each(&[&trail], &no_tables);
         assert!(
             Tree::new(LAYOUT)
                 .entries_at_stop(trail.stops[0].get())

@@ -52,9 +52,9 @@ impl Tree {
                 branch.prefetch_way_to(rest.take_child());
             }
             (Level::Leaf, Some((Node::Leaf(leaf), _))) => leaf.prefetch(),
-            (Level::Entry, Some((Node::Leaf(leaf), _))) => match stop.tag {
+            (Level::Entry, Some((Node::Leaf(leaf), rest))) => match stop.tag {
                 Stop::WHOLE_LEAF => leaf.prefetch_all(),
-                tag => leaf.prefetch_entry(tag),
+                tag => leaf.prefetch_entry_near(rest.entry(), tag),
             },
             _ => {}
         }

@@ -1,41 +1,49 @@
-//! Fetching what the next few calls will read, while earlier ones run.
+//! Fetching what the next few inputs will read, so that they wait for memory together and not in turn.
 
-use reprise_store::{Level, Tables, Trail, prefetch_whole};
+use arrayvec::ArrayVec;
+use reprise_store::{Trail, prefetch_whole};
+use reprise_types::input::{Call, Input};
 
 use crate::{Output, World};
 
+/// The inputs whose trails are followed side by side.
+const GROUP: usize = 8;
+
 impl World {
-    /// A node's other worlds push this one out of the cache between its entries. What every entry reads is
-    /// therefore asked for at once, and not by one miss after another.
+    /// Starts to fetch what every entry reads. A node's other worlds have as a rule pushed it out of the cache.
     #[inline]
     pub(crate) fn warm(&self, out: &Output) {
         prefetch_whole(self);
         self.game.warm();
         out.warm();
     }
-}
 
-/// The trails of the calls that come next.
-#[derive(Default)]
-pub(super) struct LookAhead {
-    ring: [Trail; Self::CALLS],
-    pushed: usize,
-}
-
-impl LookAhead {
-    /// One for each [`Level`].
-    pub(super) const CALLS: usize = 3;
-
-    /// Takes the trail of one more call, and follows each that it has a level further.
-    pub(super) fn push(&mut self, trail: Option<&Trail>, tables: &Tables) {
-        self.pushed += 1;
-        let place = |age| (self.pushed + Self::CALLS - age) % Self::CALLS;
-        match trail {
-            Some(trail) => self.ring[place(0)] = trail.clone(),
-            None => self.ring[place(0)].clear(),
+    /// Comes before each input, of which `done` have run.
+    #[inline]
+    pub(super) fn look_ahead(&self, inputs: &[Input], done: usize) {
+        if done.is_multiple_of(GROUP) {
+            self.follow_trails(&inputs[done..inputs.len().min(done + GROUP)]);
         }
-        self.ring[place(2)].follow(tables, Level::Entry);
-        self.ring[place(1)].follow(tables, Level::Leaf);
-        self.ring[place(0)].follow(tables, Level::Branch);
+        if done == 0 {
+            self.game.warm_timers();
+        }
     }
+
+    fn follow_trails(&self, group: &[Input]) {
+        let (mut trails, mut last_session) = (ArrayVec::<_, GROUP>::new(), None);
+        for call in calls_among(group) {
+            // What a pipeline's last call read is still in the cache.
+            if last_session.replace(call.session) != Some(call.session) {
+                trails.extend(self.sessions.warm(call));
+            }
+        }
+        Trail::follow_each(&trails, self.tables());
+    }
+}
+
+pub(super) fn calls_among(inputs: &[Input]) -> impl Iterator<Item = &Call> {
+    inputs.iter().filter_map(|input| match input {
+        Input::Call(call) => Some(call),
+        _ => None,
+    })
 }

@@ -22,7 +22,7 @@ use reprise_sandbox::HostFault;
 use reprise_types::input::Input;
 use reprise_types::{Position, Trigger};
 
-use self::look_ahead::LookAhead;
+use self::look_ahead::calls_among;
 pub(crate) use self::restore::CarriedAccounts;
 pub(crate) use self::revise::known;
 pub(crate) use self::tick::Spent;
@@ -35,35 +35,20 @@ impl World {
         self.clock.last_use
     }
 
-    /// While each input runs, what the next will read is on its way from memory. Returns how many
-    /// have ended, which is all of them unless the output is full.
+    /// Returns how many have ended, which is all of them unless the output is full.
     pub(crate) fn apply_inputs(
         &mut self,
         inputs: &[Input],
         out: &mut Output,
         after_each: &mut impl FnMut(&Output),
     ) -> Result<usize, HostFault> {
-        let calls = inputs.iter().filter_map(|input| match input {
-            Input::Call(call) => Some(call),
-            _ => None,
-        });
-        self.sessions.expect(calls.clone());
+        self.sessions.expect(calls_among(inputs));
         self.tables().warm_trees();
-
-        let (mut calls, mut ahead, mut last_session) = (calls, LookAhead::default(), None);
-        let mut look_further = |world: &Self| {
-            // What a pipeline's last call read is still in the cache.
-            let next =
-                (calls.next()).filter(|it| last_session.replace(it.session) != Some(it.session));
-            ahead.push(next.and_then(|it| world.sessions.warm(it)), world.tables());
-        };
-        (0..LookAhead::CALLS).for_each(|_| look_further(self));
-        self.game.warm_timers();
         for (done, input) in inputs.iter().enumerate() {
             if out.is_full() {
                 return Ok(done);
             }
-            look_further(self);
+            self.look_ahead(inputs, done);
             self.apply_input(input, out)?;
             if self.clock.unfinished_tick.is_some() {
                 return Ok(done);

@@ -37,8 +37,11 @@ impl Leaf {
         place: usize,
         probe: Probe<'_>,
     ) -> Option<&[u8]> {
-        let entry = (place < self.len()).then(|| self.entry(place));
-        entry.filter(|entry| probe.is(layout.key(entry)))
+        if place >= self.len() {
+            return None;
+        }
+        let entry = self.entry(place);
+        probe.is(layout.key(entry)).then_some(entry)
     }
 
     /// A bit for each entry that has this tag.
@@ -87,6 +90,15 @@ impl Leaf {
     #[inline]
     pub(in crate::tree) fn prefetch_entry(&self, tag: u8) {
         self.entries_tagged(tag).for_each(prefetch);
+    }
+
+    /// The same, but only the one at `place` if that has the tag.
+    #[inline(always)]
+    pub(in crate::tree) fn prefetch_entry_near(&self, place: usize, tag: u8) {
+        match place < self.len() && self.0.slice[place] == tag {
+            true => prefetch(self.entry(place)),
+            false => self.prefetch_entry(tag),
+        }
     }
 
     /// Starts to fetch all of it, for a search that may look anywhere.
