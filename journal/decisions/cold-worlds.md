@@ -54,7 +54,8 @@ and an executor asks for its own fields when it is given entries, which no examp
 A transfer is dearer, we think because it now notes reads that a hint answers, and gains nothing from a trail.
 
 **Why sharing a machine is safe.** [A machine that has been reset is as good as new](sandbox-reset.md), and dropped ones already passed between worlds. One that was interrupted, or grew, is dropped as before.
-A world keeps its own if its module declares memory or its calls have touched over 1 MiB, since that memory is counted as the world's. It also keeps it when the process has 256 spares, so no entry pays for a new machine by that bound.
+A world keeps its own if its module declares memory or its calls have touched over 1 MiB, since that memory is counted as the world's.
+At first a lent machine counted towards the process's 256 spares, so other modules' idle ones could stop all sharing. A test showed that, when it ran in one process with the rest. The figures are of that form, which had two more atomic operations in each entry.
 A node now has about one machine for each module and thread, where it had one for each copy, and a new match maps no memory.
 
 **What it costs.** Two locks for each entry. A flipped bit in a shared plan or machine reaches all of a node's worlds of that module, as one in its code or image did. A rebuilt copy shares a plan only if that equals the one that it has made itself.

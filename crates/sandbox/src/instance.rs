@@ -130,7 +130,7 @@ impl Instance {
     /// Lets other worlds use its machine until the next call. It keeps one whose memory counts as its world's.
     pub fn rest(&mut self) {
         if self.module.declared_memory_bytes().is_none() && self.touched_bytes() == 0 {
-            self.machine = (self.machine.take()).and_then(|it| self.module.give_back(it));
+            self.machine = (self.machine.take()).and_then(|it| self.module.spares.lend(it));
         }
     }
 

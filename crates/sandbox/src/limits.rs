@@ -78,7 +78,7 @@ pub(crate) const MAX_UNUSED_MODULES: usize = 128;
 pub(crate) const MAX_UNUSED_MODULE_BYTES: usize = 128 << 20;
 /// Interpreters whose machine code is kept for the next script. Each release of an SDK has one.
 pub(crate) const MAX_INTERPRETERS: usize = 4;
-/// Machines, of all modules together, that are kept for the next world that makes a call.
+/// The machines that are kept of worlds that have gone, in all modules together, and those that one module is lent.
 pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
 /// What a buffer may keep between calls.
 pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 4096;

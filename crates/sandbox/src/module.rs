@@ -9,7 +9,7 @@ use reprise_types::line_table::LineTable;
 use reprise_types::upgrade::{Declarations, Heritage, Version};
 use reprise_types::{
     Bytes, Failure, FailureKind, Features, Reducer, ReducerId, Revision, Schema, Signature,
-    Trigger, abi, probe, wire,
+    Trigger, abi, wire,
 };
 use wasmtime::{InstancePre, Linker, Trap};
 
@@ -42,7 +42,7 @@ pub struct Module {
     pub(crate) lines: LineTable,
     /// Only a profiler's runtime gives it this.
     pub(crate) sampling: Option<Box<Sampling>>,
-    spares: Spares,
+    pub(crate) spares: Spares,
 }
 
 /// A module's machine code. Its clones share it.
@@ -249,7 +249,7 @@ impl Module {
         &self.image
     }
 
-    /// The memory that preparing wrote, of which each world that runs it has a copy.
+    /// The memory that preparing wrote, of which each of its machines has a copy.
     pub fn prepared_bytes(&self) -> usize {
         self.prepared_bytes
     }
@@ -294,15 +294,11 @@ impl Module {
         Ok(machine)
     }
 
-    /// Keeps a machine that is in the state of the image, or returns it if there is no room.
-    pub(crate) fn give_back(&self, machine: Box<Machine>) -> Option<Box<Machine>> {
-        // With that bug, a spare would carry one simulation's memory into another.
-        if probe::planted("skip-memory-reset") {
-            return Some(machine);
-        }
+    /// Keeps a machine that is in the state of the image.
+    pub(crate) fn give_back(&self, machine: Box<Machine>) {
         // A machine keeps all the declared memory that its calls have touched.
         let most = self.declared_memory_bytes().map_or(usize::MAX, |_| 1);
-        self.spares.put(machine, most)
+        self.spares.keep(machine, most);
     }
 }
 

@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, ThreadId};
 
+use reprise_types::probe;
+
 use crate::limits::MAX_SPARE_INSTANCES;
 use crate::machine::Machine;
 
-/// Each machine reserves gigabytes of addresses, so spares are counted over the whole process.
+/// Each machine reserves gigabytes of addresses, so the spares that worlds have left for good are counted over the whole process.
 static SPARES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -24,7 +26,7 @@ pub(crate) struct Spares(Mutex<Vec<Spare>>);
 struct Spare {
     machine: Box<Machine>,
     used_by: ThreadId,
-    _place: Place,
+    _place: Option<Place>,
 }
 
 /// One of those that [`SPARES`] counts.
@@ -56,12 +58,30 @@ impl Spares {
         Some(spares.remove(place).machine)
     }
 
-    /// Gives the machine back if there are `most` already, or the process has no room for more.
-    pub(crate) fn put(&self, machine: Box<Machine>, most: usize) -> Option<Box<Machine>> {
+    /// Takes the machine of a world that would otherwise have kept it, and so needs no place in the process. Gives
+    /// it back if there are too many.
+    pub(crate) fn lend(&self, machine: Box<Machine>) -> Option<Box<Machine>> {
+        self.push(machine, None, MAX_SPARE_INSTANCES)
+    }
+
+    /// Keeps the machine of a world that has gone, unless there are `most` already or the process has no place.
+    pub(crate) fn keep(&self, machine: Box<Machine>, most: usize) {
+        if let Some(place) = Place::take() {
+            self.push(machine, Some(place), most);
+        }
+    }
+
+    fn push(
+        &self,
+        machine: Box<Machine>,
+        _place: Option<Place>,
+        most: usize,
+    ) -> Option<Box<Machine>> {
         let mut spares = self.lock();
-        let Some(_place) = Place::take().filter(|_| spares.len() < most) else {
+        // With that bug, a spare would carry one simulation's memory into another.
+        if spares.len() >= most || probe::planted("skip-memory-reset") {
             return Some(machine);
-        };
+        }
         spares.push(Spare {
             machine,
             used_by: THIS_THREAD.with(|&it| it),

@@ -37,3 +37,19 @@ fn a_world_keeps_the_machine_whose_memory_is_counted_as_its_own() {
 
     assert_eq!(module.spare_machines(), 0);
 }
+
+#[test]
+fn a_world_lends_its_machine_however_many_other_modules_have_left() {
+    let other = load(&module("", &counts(70_003))).unwrap();
+    let mut gone = Vec::from_iter((0..300).map(|_| Game::running(&other)));
+    gone.iter_mut().for_each(|it| drop(it.value(&[])));
+    drop(gone);
+    let module = load(&module("", &counts(70_004))).unwrap();
+    let mut game = Game::running(&module);
+
+    game.value(&[]);
+    game.instance.rest();
+
+    assert!(other.spare_machines() <= 256);
+    assert_eq!(module.spare_machines(), 1);
+}
