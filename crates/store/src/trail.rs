@@ -1,8 +1,8 @@
 //! Remembering where in the trees a transaction read, so that the next one like it need not wait.
 //!
 //! A lookup in a large table is a chain of cache misses, each of which must end before the next can
-//! begin. But a player's next move reads much the same rows as their last. So those are fetched while earlier
-//! transactions run, a [`Level`] during each.
+//! begin. But a player's next move reads much the same rows as their last. So those are fetched for several
+//! transactions together, a [`Level`] at a time, and are then found by the same paths with no search.
 //!
 //! A trail holds paths and not addresses, since every node that is written after a frozen view moves. It is only
 //! ever a hint: a path that has gone stale fetches something useless, and nothing that can be observed depends on any.
@@ -16,7 +16,7 @@ use crate::limits::{PREFETCHED_STOPS, TRAIL_STOPS};
 use crate::tree::Path;
 
 /// The places that a transaction's first lookups read.
-#[derive(Clone, Default)]
+#[derive(Default)]
 #[repr(C)] // Keeps the length beside the stops that are always used.
 pub struct Trail {
     length: Cell<usize>,
@@ -37,7 +37,7 @@ pub(crate) struct Recorder {
 
 /// A part of the way to a row. To find where it is in memory, the part before it must be read.
 #[derive(Clone, Copy)]
-pub enum Level {
+pub(crate) enum Level {
     /// The branch above the leaf.
     Branch,
     /// What a search of the leaf reads first.
@@ -46,10 +46,14 @@ pub enum Level {
     Entry,
 }
 
+impl Level {
+    const ALL: [Self; 3] = [Self::Branch, Self::Leaf, Self::Entry];
+}
+
 /// The end of one lookup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Stop {
-    /// The start of the path to its leaf, which is all of it in a tree of up to a billion leaves.
+    /// The start of the path to its entry, which is all of it under five branches, and reaches the leaf under six.
     path: u32,
     /// The table, and under it the index.
     tree: u16,
@@ -60,15 +64,18 @@ pub(crate) struct Stop {
 }
 
 impl Trail {
-    /// Starts to bring one level of all that was read into the cache.
-    #[inline(always)]
-    pub fn follow(&self, tables: &Tables, level: Level) {
-        for stop in &self.stops[..self.length.get()] {
-            stop.get().warm(tables, level);
+    /// Starts to bring all that they read into the cache. They go down a level at a time, and so wait for memory at once.
+    pub fn follow_each(trails: &[&Self], tables: &Tables) {
+        for level in Level::ALL {
+            for trail in trails {
+                for stop in &trail.stops[..trail.length.get()] {
+                    stop.get().warm(tables, level);
+                }
+            }
         }
     }
 
-    /// Makes room for the next transaction's reads.
+    /// Makes room for the next transaction's reads. Each tries the path of the stop that it replaces, before it searches.
     #[inline]
     pub fn clear(&mut self) {
         self.length.set(0);
@@ -95,7 +102,7 @@ impl Lookups {
     /// Brings all that they read into the cache. Many go down a level at a time, and so wait for memory at once.
     pub fn prefetch(&self, tables: &Tables) {
         for stops in self.0.chunks(PREFETCHED_STOPS) {
-            for level in [Level::Branch, Level::Leaf, Level::Entry] {
+            for level in Level::ALL {
                 stops.iter().for_each(|stop| stop.warm(tables, level));
             }
         }
@@ -103,13 +110,25 @@ impl Lookups {
 }
 
 impl Recorder {
+    /// The stop that the next will take the place of.
     #[inline]
-    pub(crate) fn note(&self, stop: Stop) {
+    pub(crate) fn upcoming(&self) -> Option<Stop> {
+        self.trail.stops.get(self.trail.length.get()).map(Cell::get)
+    }
+
+    /// Notes a lookup that needed no search.
+    #[inline]
+    pub(crate) fn retrace(&self, stop: Stop) {
         let Trail { length, stops } = &*self.trail;
         if let Some(place) = stops.get(length.get()) {
             place.set(stop);
             length.update(|length| length + 1);
         }
+    }
+
+    #[inline]
+    pub(crate) fn note(&self, stop: Stop) {
+        self.retrace(stop);
         if let Some(all) = &self.all {
             Self::keep(all, stop);
         }
@@ -130,10 +149,20 @@ impl Stop {
     pub(crate) fn new(table: TableId, index: IndexId, path: Path, depth: usize, tag: u8) -> Self {
         Self {
             path: path.start(),
-            tree: table.0.wrapping_mul(Self::INDEXES) | index.0,
+            tree: Self::tree(table, index),
             depth: depth as u8,
             tag,
         }
+    }
+
+    #[inline(always)]
+    fn tree(table: TableId, index: IndexId) -> u16 {
+        table.0.wrapping_mul(Self::INDEXES) | index.0
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_for(self, table: TableId, index: IndexId, tag: u8) -> bool {
+        (self.tree, self.tag) == (Self::tree(table, index), tag)
     }
 
     #[inline(always)]
@@ -194,13 +223,39 @@ mod tests {
     }
 
     #[test]
+    fn a_trail_has_the_rows_that_a_hint_led_to_and_leads_the_next_reads_with_no_search() {
+        let (tree, _) = read_tree();
+        let (kept, mut recorder) = (Hints::default(), Recorder::default());
+        // Returns how many stops were noted, and how many searches made.
+        let read = |hints: &Hints, recorder: &mut Recorder| {
+            recorder.trail.clear();
+            recorder.all = Some(RefCell::default());
+            let aids = Aids {
+                hints,
+                table: TableId(0),
+                index: IndexId::PRIMARY,
+                recorder: Some(recorder),
+            };
+            for key in [10_u32, 70_000, 150_000] {
+                tree.get(&key.to_be_bytes(), Some(aids)).unwrap();
+            }
+            let searches = recorder.all.take().unwrap().into_inner().len();
+            (recorder.trail.length.get(), searches)
+        };
+
+        assert_eq!(read(&kept, &mut Recorder::default()), (3, 3));
+        assert_eq!(read(&kept, &mut recorder), (3, 0));
+        assert_eq!(read(&Hints::default(), &mut recorder), (3, 0));
+    }
+
+    #[test]
     fn a_trail_can_be_followed_once_its_tree_has_shrunk_or_its_table_has_gone() {
         let (_, trail) = read_tree();
         let no_tables = crate::Store::new(Default::default()).freeze();
-        for level in [Level::Branch, Level::Leaf, Level::Entry] {
+        for level in Level::ALL {
             Tree::new(LAYOUT).warm_stop(trail.stops[0].get(), level);
-            trail.follow(&no_tables, level);
         }
+        Trail::follow_each(&[&trail], &no_tables);
         assert!(
             Tree::new(LAYOUT)
                 .entries_at_stop(trail.stops[0].get())

@@ -33,6 +33,14 @@ impl Tree {
         }
     }
 
+    /// Starts to fetch the lowest entry.
+    #[inline]
+    pub(crate) fn warm_first(&self) {
+        if self.weight > 0 {
+            self.root.descend(|_| 0).prefetch_first();
+        }
+    }
+
     /// Starts to fetch one level of the way to a stop, which may be of another tree.
     #[inline(always)]
     pub(crate) fn warm_stop(&self, stop: Stop, level: Level) {
@@ -44,9 +52,9 @@ impl Tree {
                 branch.prefetch_way_to(rest.take_child());
             }
             (Level::Leaf, Some((Node::Leaf(leaf), _))) => leaf.prefetch(),
-            (Level::Entry, Some((Node::Leaf(leaf), _))) => match stop.tag {
+            (Level::Entry, Some((Node::Leaf(leaf), rest))) => match stop.tag {
                 Stop::WHOLE_LEAF => leaf.prefetch_all(),
-                tag => leaf.prefetch_entry(tag),
+                tag => leaf.prefetch_entry_near(rest.entry(), tag),
             },
             _ => {}
         }
