@@ -201,6 +201,7 @@ impl Nodes {
         });
         for node in &mut self.known {
             (node.is_tried, node.reach, node.lot) = (false, Reach::Presumed, self.random.random());
+            node.rests_until = node.rests_until.filter(|&until| now < until);
             node.turn = node.turn.filter(|&turn| now < turn + FAILURE_REMEMBERED);
         }
     }

@@ -204,6 +204,7 @@ namespace Reprise
                 node.IsTried = false;
                 node.Reach = Reach.Presumed;
                 node.Lot = random();
+                if (now >= node.RestsUntil) node.RestsUntil = double.NegativeInfinity;
                 if (now >= node.Turn + Limits.FailureRemembered) node.Turn = double.NegativeInfinity;
             }
         }

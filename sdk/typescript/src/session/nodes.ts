@@ -157,6 +157,7 @@ export class Nodes {
     if (this.#search) return;
     for (const node of this.#known) {
       [node.isTried, node.reach, node.lot] = [false, "presumed", this.#random()];
+      if (now >= node.restsUntil) node.restsUntil = -Infinity;
       if (now >= node.turn + FAILURE_REMEMBERED_MS) node.turn = -Infinity;
     }
     this.#search = {
