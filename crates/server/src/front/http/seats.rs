@@ -8,6 +8,9 @@
 //! are all watching something busy is full at half that delay, and one whose players are all idle
 //! takes twice as many, and can still keep to the bound if they all wake up.
 //!
+//! A lost node's players all arrive at once, and their writes have yet to wait. So the time that a gateway needs for
+//! the arrivals that it has been given counts too, as the writes that it could make in that time.
+//!
 //! A world's sockets all go to one gateway while that has room, so that the world can run on its shard.
 //! Worlds are shared out in small lots, since a gateway is the least that one shard can hand to another.
 //!
@@ -18,13 +21,16 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reprise_node::{Tuning, WaitingWrites};
+use reprise_types::Moment;
 
 use super::Pass;
 use crate::front::address_limiter::Visit;
-use crate::limits::{AWAKE_LOADS, GATEWAY_LOTS, UNEVEN_LOAD_DIVISOR, WORLD_HOMES};
+use crate::limits::{ARRIVAL_TIME, AWAKE_LOADS, GATEWAY_LOTS, UNEVEN_LOAD_DIVISOR, WORLD_HOMES};
+use crate::runtime::clock;
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
@@ -41,6 +47,9 @@ pub(crate) struct Seats {
     /// How many of them are used while the node is not batching.
     prompt_gateways: usize,
     full_load: usize,
+    write_gap: Duration,
+    /// When each gateway is reckoned to have finished with its arrivals.
+    welcoming_until: Mutex<Vec<Moment>>,
     /// The first gateway of each world that has seats, by the hash of its name.
     homes: Mutex<Vec<Weak<usize>>>,
     hasher: RandomState,
@@ -60,6 +69,8 @@ impl Seats {
     ) -> Self {
         Self {
             sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
+            welcoming_until: Mutex::new(waiting_writes.counts().map(|_| Moment(0)).collect()),
+            write_gap: tuning.write_gap,
             waiting_writes,
             prompt_gateways: prompt_gateways.into(),
             homes: Mutex::new((0..WORLD_HOMES).map(|_| Weak::new()).collect()),
@@ -68,9 +79,10 @@ impl Seats {
         }
     }
 
-    /// The first gateway from `first` on whose load is less than `limit`, or else the one with the least load.
-    fn choose(&self, first: usize, limit: usize) -> usize {
+    /// The first gateway from `first` on whose load, with `more`, is less than `limit`, or else the one with the least load.
+    fn choose(&self, first: usize, limit: usize, more: impl Fn(usize) -> usize) -> usize {
         let loads = self.loads().enumerate();
+        let loads = loads.map(|(it, load)| (it, load + more(it)));
         let best = loads.min_by_key(|&(it, load)| (limit.max(load), it < first));
         best.expect("there is a gateway").0
     }
@@ -112,15 +124,26 @@ impl Seats {
 
     fn home(&self, world: &str) -> Arc<usize> {
         let known = &mut self.homes.lock()[self.hasher.hash_one(world) as usize % WORLD_HOMES];
-        let choose = || Arc::new(self.choose(0, self.lot()));
+        let choose = || Arc::new(self.choose(0, self.lot(), |_| 0));
         let home = known.upgrade().unwrap_or_else(choose);
         *known = Arc::downgrade(&home);
         home
     }
 
+    /// On a node that is batching, the worlds' homes share a crowd out already.
+    fn choose_for_arrival(&self, home: usize, now: Moment) -> usize {
+        let mut until = self.welcoming_until.lock();
+        let arrivals = |it: usize| until[it].since(now).div_duration_f64(self.write_gap) as usize;
+        let gateway = self.choose(home, self.room(), arrivals);
+        if !self.waiting_writes.is_batching() {
+            until[gateway] = until[gateway].max(now) + ARRIVAL_TIME;
+        }
+        gateway
+    }
+
     pub(crate) fn take(&self, world: &str, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
         let _home = self.home(world);
-        let gateway = self.choose(*_home, self.room());
+        let gateway = self.choose_for_arrival(*_home, clock::steady());
         let _counted = self.sockets[gateway].clone();
         (
             gateway,
@@ -233,6 +256,20 @@ mod tests {
 
         assert_eq!([prompt.0, batching.0], [300, 0]);
         assert_eq!(take_in("match", &seats, 10).0, 10);
+    }
+
+    #[test]
+    fn a_crowd_that_arrives_at_once_is_shared_out_unless_the_node_batches() {
+        let on_first = |gap: Duration, is_batching| {
+            let seats = Seats::new(Arc::new(WaitingWrites::new(2)), 2, &Tuning::default());
+            seats.waiting_writes.set_batching(is_batching);
+            let chosen = (0..400).map(|it| seats.choose_for_arrival(0, Moment(0) + gap * it));
+            chosen.filter(|&it| it == 0).count()
+        };
+
+        assert_eq!(on_first(Duration::ZERO, false), 200);
+        assert_eq!(on_first(ARRIVAL_TIME, false), 400);
+        assert_eq!(on_first(Duration::ZERO, true), 400);
     }
 
     #[test]
