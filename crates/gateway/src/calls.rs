@@ -206,10 +206,14 @@ impl Calls {
         sequence > self.acknowledged
     }
 
-    /// When the first unanswered call was last proposed.
+    /// When the first unanswered call came.
+    pub(super) fn waiting_since(&self) -> Option<Moment> {
+        self.unanswered.front().map(|it| it.admitted_at)
+    }
+
+    /// When it was last proposed.
     pub(super) fn proposed_at(&self) -> Moment {
-        let admitted_at = self.unanswered.front().map(|it| it.admitted_at);
-        admitted_at.unwrap_or_default().max(self.repeated_at)
+        (self.waiting_since().unwrap_or_default()).max(self.repeated_at)
     }
 
     pub(super) fn has_kept_calls(&self) -> bool {

@@ -56,6 +56,7 @@ use slab::Slab;
 
 use self::client_drain::ClientDrain;
 use self::connection::Connection;
+use self::cut_off::Untold;
 use self::heartbeat::Heartbeats;
 use self::held_hellos::HeldHellos;
 use self::leases::Leases;
@@ -99,6 +100,7 @@ pub struct Gateway {
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     client_drain: ClientDrain,
+    untold: Untold,
     late_worlds: lag::LateWorlds,
     unready: UnreadyCopies,
     spares: Spares,
@@ -169,6 +171,7 @@ impl Actor for Gateway {
         self.review_sockets();
         self.review_backlogs();
         self.see_players_off();
+        self.go_on_telling();
         self.check_heartbeats();
         self.resume_reading();
         self.resume_planning();
@@ -198,6 +201,7 @@ impl Actor for Gateway {
             .into_iter()
             .flatten()
             .chain(self.client_drain.deadline())
+            .chain(self.untold.deadline())
             .chain(self.heartbeats.deadline())
             .chain(self.leases.deadline())
             .chain(self.sampling.deadline())
@@ -234,6 +238,7 @@ impl Gateway {
             in_sockets: InSockets::default(),
             sweep_at: None,
             client_drain: ClientDrain::default(),
+            untold: Untold::default(),
             late_worlds: Default::default(),
             unready: UnreadyCopies::default(),
             spares: Spares::default(),

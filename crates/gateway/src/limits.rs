@@ -38,6 +38,9 @@ pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 pub(crate) const CLOCK_DRIFT_DIVISOR: u32 = 14;
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.
 pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
+/// That many players of a world, or more, are told that its copy is cut off in this many steps, this far apart.
+pub(crate) const CUT_OFF_STEPS: usize = 30;
+pub(crate) const CUT_OFF_STEP: Duration = Duration::from_millis(10);
 /// A player is invited nowhere for this many of `Tuning::peer_timeout` after their welcome. One who has
 /// just lost a node may still be waiting for their answers, and would have to start again.
 pub(crate) const LEAST_STAY_TIMEOUTS: u32 = 6;
