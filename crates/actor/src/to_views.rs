@@ -80,6 +80,8 @@ pub struct Ran {
 pub enum ToViews {
     /// Opens feeds and reads their first rows.
     Watch(Watch),
+    /// A connection has made a call, whose reply will wait for the view that it is resuming.
+    Hurry(Ticket),
     /// From the view actor itself: it may go on with the `Watch`es that it has put off.
     NextLap,
     /// From the view actor itself: it may go on checking its feeds.
@@ -125,6 +127,8 @@ pub struct Watch {
     pub resume_from: Option<Position>,
     pub held: Option<HeldRows>,
     pub purpose: Purpose,
+    /// Whether a call's reply is waiting for it.
+    pub holds_replies: bool,
 }
 
 /// What loading a view's queries found.

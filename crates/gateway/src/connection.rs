@@ -285,6 +285,7 @@ impl Gateway {
         acknowledged: Sequence,
         invocation: Option<Invocation>,
     ) -> Reading {
+        self.hurry_resume(slot);
         let Player {
             world,
             calls,

@@ -32,6 +32,8 @@ pub(super) struct View {
     waiting_bytes: usize,
     /// The rows of the first, once it is with the view actor.
     awaited: Option<Awaited>,
+    /// Whether the first is a resume, and the player has made a call since asking for it.
+    holds_replies: bool,
     /// How far the first has been planned, until it is with the view actor.
     draft: Option<Draft>,
     /// The queries that the first adds.
@@ -314,6 +316,7 @@ impl Gateway {
                     resume_from: change.resume_from,
                     held: held.clone(),
                     purpose: view.purpose(change),
+                    holds_replies: view.holds_replies,
                 };
                 self.tell_view_actor(world, ToViews::Watch(watch));
             }
@@ -323,6 +326,18 @@ impl Gateway {
                 view.draft = Some(draft);
             }
             Err(error) => self.on_watching(world, ticket, Err(error)),
+        }
+    }
+
+    /// A client shows no reply until its view is back.
+    pub(super) fn hurry_resume(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let (world, view) = (player.world, &mut player.view);
+        let is_resuming = (view.changes.front()).is_some_and(|it| it.0.resume_from.is_some());
+        if is_resuming && !std::mem::replace(&mut view.holds_replies, true) && view.draft.is_none()
+        {
+            self.tell_view_actor(world, ToViews::Hurry(ticket));
         }
     }
 
@@ -361,6 +376,7 @@ impl Gateway {
             (view.changes.pop_front()).expect("the view actor answers each change once");
         view.waiting_bytes -= bytes_of(&change, held.as_ref());
         let awaited = view.awaited.take();
+        view.holds_replies = false;
         let request = change.request;
         view.samples.end_change();
 

@@ -450,6 +450,7 @@ impl Rig {
             resume_from,
             held: self.held.clone(),
             purpose: Purpose::FirstView,
+            holds_replies: false,
         })));
     }
 

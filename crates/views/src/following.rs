@@ -267,6 +267,10 @@ impl Following {
                 }
                 return;
             }
+            ToViews::Hurry(ticket) => {
+                self.laps.hurry(ticket);
+                return self.watches.hurry(ticket);
+            }
             ToViews::AuditMore => {
                 let has_more = self.feed_audit.go_on(self.watches.feeds());
                 return effects.extend(has_more.then(|| self.place.tell_self(ToViews::AuditMore)));

@@ -3,24 +3,23 @@
 //! One may be a whole lap's work, and any number of guests may ask at once. So once a lap's work is
 //! done the rest wait here, and the view actor sends itself word to go on. That comes behind its other mail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use reprise_actor::Watch;
 use reprise_actor::limits::ROWS_PER_QUERY;
+use reprise_actor::{Ticket, Watch};
 use reprise_query::LiveQuery;
 use reprise_query::limits::INTRICACY_PER_ROW_CHARGE;
 use reprise_types::Moment;
 
+use super::queue::{Queue, Turn};
 use crate::limits::{
     LAP_ROWS, LEAST_VIEW_ROWS, MAX_RESUMING_LAPS, PLAN_BYTES_PER_ROW, RESUMING_LAP_GAP,
 };
 
 #[derive(Default)]
 pub(super) struct Laps {
-    /// In the order in which they came. A connection has one at a time.
-    waiting: BTreeMap<u64, Watch>,
-    by_weight: BTreeSet<(usize, u64)>,
-    arrivals: u64,
+    waiting: Queue<()>,
+    by_weight: BTreeSet<(usize, Turn)>,
     /// How many of those are to be resumed.
     resumes: usize,
     /// Of those that have been let in since this lap began.
@@ -61,11 +60,23 @@ impl Laps {
             self.weight += weight(&watch);
             return Some(watch);
         }
-        self.arrivals += 1;
-        self.resumes += usize::from(watch.resume_from.is_some());
-        self.by_weight.insert((weight(&watch), self.arrivals));
-        self.waiting.insert(self.arrivals, watch);
+        self.wait(watch);
         None
+    }
+
+    fn wait(&mut self, watch: Watch) {
+        self.resumes += usize::from(watch.resume_from.is_some());
+        let weight = weight(&watch);
+        let turn = self.waiting.push(watch, ());
+        self.by_weight.insert((weight, turn));
+    }
+
+    pub(super) fn hurry(&mut self, ticket: Ticket) {
+        if let Some(turn) = self.waiting.turn_of(ticket) {
+            let mut watch = self.remove(turn);
+            watch.holds_replies = true;
+            self.wait(watch);
+        }
     }
 
     /// Says whether word of the next lap should be sent, which it should be only once.
@@ -89,13 +100,13 @@ impl Laps {
             return due;
         }
         self.weight = 0;
-        while let Some(&(weight, arrival)) = self.by_weight.first()
+        while let Some(&(weight, turn)) = self.by_weight.first()
             && self.weight + weight <= LAP_ROWS
         {
-            due.push(self.take(arrival));
+            due.push(self.take(turn));
         }
-        let oldest = self.waiting.keys().next().copied().filter(|_| !is_opening);
-        due.extend(oldest.map(|arrival| self.take(arrival)));
+        let oldest = self.waiting.first().map(|it| it.0).filter(|_| !is_opening);
+        due.extend(oldest.map(|turn| self.take(turn)));
         if !is_opening {
             self.add_resumes(&mut due, now);
         }
@@ -109,25 +120,29 @@ impl Laps {
         let wait = self.crowded_at.map(|it| now.since(it)).unwrap_or_default();
         let laps =
             ((wait.as_micros() / RESUMING_LAP_GAP.as_micros()) as usize).min(MAX_RESUMING_LAPS);
-        while let Some((&arrival, watch)) = self.waiting.first_key_value()
+        while let Some((turn, watch)) = self.waiting.first()
             && self.resumes > 0
             && self.weight + weight(watch) <= LAP_ROWS * laps
         {
-            due.push(self.take(arrival));
+            due.push(self.take(turn));
         }
     }
 
     pub(super) fn clear(&mut self) {
-        self.waiting.clear();
+        self.waiting = Queue::default();
         self.by_weight.clear();
         (self.resumes, self.crowded_at) = (0, None);
     }
 
-    fn take(&mut self, arrival: u64) -> Watch {
-        let watch = self.waiting.remove(&arrival).expect("it is waiting");
-        let weight = weight(&watch);
-        self.by_weight.remove(&(weight, arrival));
-        self.weight += weight;
+    fn take(&mut self, turn: Turn) -> Watch {
+        let watch = self.remove(turn);
+        self.weight += weight(&watch);
+        watch
+    }
+
+    fn remove(&mut self, turn: Turn) -> Watch {
+        let (watch, ()) = self.waiting.take(turn);
+        self.by_weight.remove(&(weight(&watch), turn));
         self.resumes -= usize::from(watch.resume_from.is_some());
         watch
     }

@@ -14,6 +14,7 @@ mod lanes;
 mod laps;
 mod limits;
 mod memory;
+mod queue;
 mod recorder;
 mod refusals;
 mod resumes;

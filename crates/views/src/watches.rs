@@ -153,7 +153,11 @@ impl Watches {
 
     /// Whether a round could begin.
     pub(super) fn has_due_resumes(&self) -> bool {
-        self.resumes.has_waiting() && !self.resumes.is_running()
+        self.resumes.has_waiting() && self.resumes.may_begin_round()
+    }
+
+    pub(super) fn hurry(&mut self, ticket: Ticket) {
+        self.resumes.hurry(ticket);
     }
 
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
