@@ -1,5 +1,7 @@
 //! What a gateway does with a hello or a read for a copy that has started asleep. On real nodes that lasts only milliseconds.
 
+#[path = "greetings/crowds.rs"]
+mod crowds;
 #[path = "greetings/full_nodes.rs"]
 mod full_nodes;
 #[path = "greetings/overdue_matches.rs"]

@@ -3,6 +3,8 @@
 
 #[path = "views/lanes.rs"]
 mod lanes;
+#[path = "views/resumes.rs"]
+mod resumes;
 mod rig;
 #[path = "views/slices.rs"]
 mod slices;
@@ -339,6 +341,8 @@ struct Rig {
     slow_rounds: Option<Vec<Job>>,
     /// The same for players' reads.
     slow_loads: Option<Vec<Job>>,
+    /// The same for resumes.
+    slow_resumes: Option<Vec<Job>>,
     viewer: Identity,
     /// Of the connection that asks for views.
     watcher: Ticket,
@@ -392,6 +396,7 @@ impl Rig {
             jobs: 0,
             slow_rounds: None,
             slow_loads: None,
+            slow_resumes: None,
             viewer: Identity::OWNER,
             watcher: ticket(),
             was_paced: false,
@@ -550,6 +555,9 @@ impl Rig {
                 }
                 Effect::Run(job) if job.reader.is_some() && self.slow_loads.is_some() => {
                     self.slow_loads.get_or_insert_default().push(job)
+                }
+                Effect::Run(job) if job.name == "resume views" && self.slow_resumes.is_some() => {
+                    self.slow_resumes.get_or_insert_default().push(job)
                 }
                 Effect::Run(job) => {
                     self.jobs += 1;

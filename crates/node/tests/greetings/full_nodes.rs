@@ -9,7 +9,7 @@ use reprise_world::{Notice, NoticeBody};
 use super::*;
 
 /// A gateway whose copy would serve.
-struct Desk {
+pub(super) struct Desk {
     gateway: Gateway,
     process: std::sync::Arc<reprise_actor::Process>,
     connections: u64,
@@ -18,7 +18,7 @@ struct Desk {
 }
 
 impl Desk {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let tuning = Tuning {
             least_full_players: 0,
             ..Tuning::default()
@@ -36,7 +36,11 @@ impl Desk {
         desk
     }
 
-    fn turn(&mut self, events: impl IntoIterator<Item = GatewayEvent>, ms: i64) -> Vec<Effect> {
+    pub(super) fn turn(
+        &mut self,
+        events: impl IntoIterator<Item = GatewayEvent>,
+        ms: i64,
+    ) -> Vec<Effect> {
         let (mut effects, steady) = (Vec::new(), Moment(ms * 1000));
         let now = Now { steady, ..at(0) };
         for event in events {
@@ -46,7 +50,7 @@ impl Desk {
         effects
     }
 
-    fn hello(&mut self, player: Identity, claim: Claim, ms: i64) -> Vec<Effect> {
+    pub(super) fn hello(&mut self, player: Identity, claim: Claim, ms: i64) -> Vec<Effect> {
         self.connections += 1;
         let connection = ConnectionId(self.connections);
         let hello = ClientMessage::Hello {
@@ -82,7 +86,7 @@ impl Desk {
         desk
     }
 
-    fn notify(&mut self, to: Origin, body: NoticeBody, ms: i64) -> Vec<Effect> {
+    pub(super) fn notify(&mut self, to: Origin, body: NoticeBody, ms: i64) -> Vec<Effect> {
         let advance = Advance {
             notices: vec![Notice { to, body }],
             ..advance(ms, 0, 0)
@@ -91,7 +95,7 @@ impl Desk {
         self.turn([GatewayEvent::Local(WorldId(1), news)], ms)
     }
 
-    fn hear(&mut self, status: Status, ms: i64) -> Vec<Effect> {
+    pub(super) fn hear(&mut self, status: Status, ms: i64) -> Vec<Effect> {
         let news = ToGateway::Status(status);
         self.turn([GatewayEvent::Local(WorldId(1), news)], ms)
     }
@@ -108,7 +112,7 @@ fn advance(ms: i64, queued_ms: i64, ran_ms: u32) -> Advance {
     }
 }
 
-fn told(effects: &[Effect]) -> Vec<ServerMessage> {
+pub(super) fn told(effects: &[Effect]) -> Vec<ServerMessage> {
     let mut messages = Vec::new();
     for effect in effects {
         if let Effect::SendClient(_, frame) = effect {
@@ -129,7 +133,7 @@ fn orders(effects: &[Effect]) -> impl Iterator<Item = &ToReplicator> {
     })
 }
 
-fn claim_among(effects: &[Effect]) -> Attach {
+pub(super) fn claim_among(effects: &[Effect]) -> Attach {
     let claim = orders(effects).find_map(|order| match order {
         ToReplicator::Propose(inputs) => match inputs[0].input()?.as_ref() {
             Input::Attach(attach) => Some((**attach).clone()),

@@ -103,6 +103,21 @@ fn a_silent_node_is_left_as_soon_as_another_says_that_it_has_lost_it_too() {
 }
 
 #[test]
+fn a_silent_node_is_not_dialled_before_others_that_failed_long_ago() {
+    let mut stage = playing(0);
+    for _ in 0..2 {
+        stage.reconnect(10);
+        stage.swap(10, true, &[]);
+    }
+    answer_pings(&mut stage, 0, 5000);
+    stage.call();
+    patience(&mut stage);
+
+    let silent = stage.url_of(stage.link.unwrap());
+    assert_ne!(stage.url_of(spare(&stage)), silent);
+}
+
+#[test]
 fn a_link_that_recovers_is_kept_and_the_game_hears_nothing() {
     let mut stage = playing(0);
     let call = stage.call();
