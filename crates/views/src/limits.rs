@@ -77,10 +77,6 @@ pub(crate) const MAX_OVERTAKEN_VIEWS: u64 = 4096;
 /// The views that are resumed from one frozen state, and by one job.
 pub(crate) const RESUMES_PER_ROUND: usize = 256;
 pub(crate) const RESUMES_PER_JOB: usize = 8;
-/// A smaller round is still divided among this many jobs.
-pub(crate) const LEAST_JOBS_PER_ROUND: usize = 8;
-/// The rounds that jobs may have at once. With a second, they need not wait for the next to be made.
-pub(crate) const MAX_ROUNDS: usize = 2;
 /// A large view counts as one more in its round for each this many rows that opening it is worth.
 pub(crate) const ROWS_PER_RESUME: usize = 1000;
 

@@ -3,33 +3,27 @@
 //! When a node is lost, thousands of its players come here at once, and each resume is as much work
 //! as a hundred transactions. So those who are waiting are taken together: the tables are frozen once
 //! for all of them, jobs work out once what each feed has had, and what changes meanwhile is kept by feed.
-//! The next round begins before the last has ended, so that the jobs and the view actor work at the same time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Missed, Permit, Reader, Ticket, ToViews, Watch};
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, LiveQuery, Loader, Past, SharedResumes};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::planted;
 use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
 
 use super::Place;
 use super::queue::Queue;
 use crate::limits::{
-    LEAST_JOBS_PER_ROUND, MAX_LOAD_BACKLOG_BYTES, MAX_ROUNDS, MAX_WAITING_RESUMES,
-    RESUME_ROWS_FACTOR, RESUMES_PER_JOB, RESUMES_PER_ROUND, VOUCHED_RESUME_ROWS_FACTOR,
+    MAX_LOAD_BACKLOG_BYTES, MAX_WAITING_RESUMES, RESUME_ROWS_FACTOR, RESUMES_PER_JOB,
+    RESUMES_PER_ROUND, VOUCHED_RESUME_ROWS_FACTOR,
 };
 
 #[derive(Default)]
 pub(super) struct Resumes {
     waiting: Queue<(Position, Permit)>,
-    rounds: Vec<Round>,
-}
-
-#[derive(Default)]
-struct Round {
-    /// Those that are still with a job. It is never empty.
+    /// Those of the present round that are still with a job.
     running: BTreeMap<Ticket, Resume>,
     /// The operations of their feeds since the round began. A feed that has lost some is absent.
     backlog: FxHashMap<FeedId, Vec<u8>>,
@@ -75,13 +69,13 @@ impl Resumes {
         !self.waiting.is_empty()
     }
 
-    pub(super) fn may_begin_round(&self) -> bool {
-        self.rounds.len() < MAX_ROUNDS
+    pub(super) fn is_running(&self) -> bool {
+        !self.running.is_empty()
     }
 
-    /// The next to join a round that has `size` so far, if one may begin.
+    /// The next to join a round that has `size` so far, once the last round is over.
     pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
-        let has_room = self.may_begin_round() && size < RESUMES_PER_ROUND;
+        let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;
         let (turn, _) = self.waiting.first().filter(|_| has_room)?;
         let (watch, (from, permit)) = self.waiting.take(turn);
         Some((from, watch, permit))
@@ -89,19 +83,15 @@ impl Resumes {
 
     pub(super) fn begin_round(
         &mut self,
-        mut views: Vec<(Resume, Past, Vec<Loader>)>,
+        mut round: Vec<(Resume, Past, Vec<Loader>)>,
         place: &Place,
         reader: &Reader<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        if views.is_empty() {
-            return;
-        }
         // What is found for one position may serve later ones.
-        views.sort_by_key(|(resume, ..)| resume.watch.resume_from);
+        round.sort_by_key(|(resume, ..)| resume.watch.resume_from);
         let (mut tasks, shared) = (Vec::new(), Arc::<SharedResumes>::default());
-        let mut round = Round::default();
-        for (resume, past, loaders) in views {
+        for (resume, past, loaders) in round {
             let ticket = resume.watch.ticket;
             let factor = resume
                 .watch
@@ -120,72 +110,19 @@ impl Resumes {
                 past,
                 loaders,
             });
-            (round.backlog).extend(resume.feeds.iter().map(|&feed| (feed, Vec::new())));
-            round.running.insert(ticket, resume);
+            (self.backlog).extend(resume.feeds.iter().map(|&feed| (feed, Vec::new())));
+            self.running.insert(ticket, resume);
         }
-        if !self.rounds.is_empty() {
-            reached("views: two rounds of resumes overlap");
-        }
-        self.rounds.push(round);
-        let per_job = (tasks.len().div_ceil(LEAST_JOBS_PER_ROUND)).min(RESUMES_PER_JOB);
         while !tasks.is_empty() {
-            let share = tasks.drain(..tasks.len().min(per_job));
+            let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
             effects.push(job(share.collect(), shared.clone(), place.clone(), reader));
         }
     }
 
     pub(super) fn keep(&mut self, changes: &FeedChanges) {
-        if !planted("resume-misses-later-changes") {
-            self.rounds.iter_mut().for_each(|it| it.keep(changes));
+        if self.backlog.is_empty() || planted("resume-misses-later-changes") {
+            return;
         }
-    }
-
-    pub(super) fn take_waiting(&mut self, ticket: Ticket) -> Option<Watch> {
-        let turn = self.waiting.turn_of(ticket)?;
-        Some(self.waiting.take(turn).0)
-    }
-
-    pub(super) fn take_running(&mut self, ticket: Ticket) -> Option<Resume> {
-        let mut rounds = self.rounds.iter_mut();
-        let resume = rounds.find_map(|it| it.running.remove(&ticket));
-        self.rounds.retain(|it| !it.running.is_empty());
-        resume
-    }
-
-    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        let running = self.rounds.iter().flat_map(|it| it.running.keys());
-        self.waiting.tickets().chain(running.copied())
-    }
-
-    pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {
-        (self.rounds.into_iter()).flat_map(|it| it.running.into_values())
-    }
-
-    /// Brings what a job found up to the present.
-    pub(super) fn end(&mut self, ticket: Ticket, missed: Missed, open: &Feeds) -> (Resume, Missed) {
-        let mut rounds = self.rounds.iter();
-        let round = rounds.find(|it| it.running.contains_key(&ticket));
-        let round = round.expect("each has one job");
-        let feeds = &round.running[&ticket].feeds;
-        let join = |(early, feed): (Bytes, &FeedId)| {
-            let later = round.backlog.get(feed)?;
-            let totals = open.withheld_totals(*feed).transpose().ok()?;
-            Some(
-                [&early[..], totals.as_ref().unwrap_or(later)]
-                    .concat()
-                    .into(),
-            )
-        };
-        let missed = missed.and_then(|it| it.into_iter().zip(feeds).map(join).collect());
-        (
-            self.take_running(ticket).expect("it was just found"),
-            missed,
-        )
-    }
-}
-
-impl Round {
-    fn keep(&mut self, changes: &FeedChanges) {
         for (feed, operations) in changes.iter() {
             if let Some(backlog) = self.backlog.get_mut(&feed) {
                 backlog.extend_from_slice(operations);
@@ -198,6 +135,43 @@ impl Round {
         if self.backlog_bytes > MAX_LOAD_BACKLOG_BYTES {
             self.backlog.clear();
         }
+    }
+
+    pub(super) fn take_waiting(&mut self, ticket: Ticket) -> Option<Watch> {
+        let turn = self.waiting.turn_of(ticket)?;
+        Some(self.waiting.take(turn).0)
+    }
+
+    pub(super) fn take_running(&mut self, ticket: Ticket) -> Option<Resume> {
+        let resume = self.running.remove(&ticket);
+        if self.running.is_empty() {
+            (self.backlog, self.backlog_bytes) = Default::default();
+        }
+        resume
+    }
+
+    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.waiting.tickets().chain(self.running.keys().copied())
+    }
+
+    pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {
+        self.running.into_values()
+    }
+
+    /// Brings what a job found up to the present.
+    pub(super) fn end(&mut self, ticket: Ticket, missed: Missed, open: &Feeds) -> (Resume, Missed) {
+        let feeds = &self.running[&ticket].feeds;
+        let join = |(early, feed): (Bytes, &FeedId)| {
+            let later = self.backlog.get(feed)?;
+            let totals = open.withheld_totals(*feed).transpose().ok()?;
+            Some(
+                [&early[..], totals.as_ref().unwrap_or(later)]
+                    .concat()
+                    .into(),
+            )
+        };
+        let missed = missed.and_then(|it| it.into_iter().zip(feeds).map(join).collect());
+        (self.take_running(ticket).expect("each has one job"), missed)
     }
 }
 

@@ -153,7 +153,7 @@ impl Watches {
 
     /// Whether a round could begin.
     pub(super) fn has_due_resumes(&self) -> bool {
-        self.resumes.has_waiting() && self.resumes.may_begin_round()
+        self.resumes.has_waiting() && !self.resumes.is_running()
     }
 
     pub(super) fn hurry(&mut self, ticket: Ticket) {

@@ -32,36 +32,15 @@ impl Rig {
         slots
     }
 
-    fn jobs_out(&self) -> usize {
-        self.slow_resumes.as_ref().unwrap().len()
+    /// Resumes every view, and returns how many went before that of this slot.
+    fn resumed_before(&mut self, slot: usize) -> usize {
+        self.catch_up();
+        let mut order = Vec::new();
+        while !self.slow_resumes.as_ref().unwrap().is_empty() {
+            order.extend(self.end_resume());
+        }
+        order.iter().position(|&it| it == slot).unwrap()
     }
-}
-
-#[test]
-fn a_round_begins_while_the_last_is_with_its_jobs_and_each_has_the_changes_since_its_own_start() {
-    let mut rig = Rig::with_slow_resumes();
-    for slot in 1..=3 {
-        rig.ask_to_resume(slot);
-        rig.log([note(1)]);
-        rig.catch_up();
-    }
-    assert_eq!(rig.jobs_out(), 2);
-
-    let missed = [(); 3].map(|()| {
-        let slots = rig.end_resume();
-        (slots, delta::operations(&rig.view[0].1).count())
-    });
-    assert_eq!(missed, [(vec![1], 3), (vec![2], 2), (vec![3], 1)]);
-}
-
-#[test]
-fn a_small_round_is_divided_among_several_jobs() {
-    let mut rig = Rig::with_slow_resumes();
-    (1..=10).for_each(|slot| rig.ask_to_resume(slot));
-    rig.catch_up();
-    rig.end_resume();
-
-    assert_eq!(rig.jobs_out(), 1 + 8);
 }
 
 /// How many of a thousand views are resumed before the last to come, if its player then makes a call.
@@ -70,14 +49,7 @@ fn resumed_before_a_caller(turns_before_the_call: usize) -> usize {
     (1..=1000).for_each(|slot| rig.ask_to_resume(slot));
     (0..turns_before_the_call).for_each(|_| _ = rig.take_turn());
     (rig.inbox).push_front(ViewEvent::Local(ToViews::Hurry(rig.watcher)));
-    rig.catch_up();
-
-    let mut order = Vec::new();
-    while rig.jobs_out() > 0 {
-        order.extend(rig.end_resume());
-    }
-    assert_eq!(order.len(), 1000);
-    order.iter().position(|&slot| slot == 1000).unwrap()
+    rig.resumed_before(1000)
 }
 
 #[test]
@@ -85,4 +57,18 @@ fn a_player_who_has_made_a_call_goes_first_whether_they_wait_for_a_lap_or_for_a_
     for turns in [1000, 5000] {
         assert!(resumed_before_a_caller(turns) < 100, "{turns}");
     }
+}
+
+#[test]
+fn a_stream_of_callers_does_not_keep_a_watcher_out() {
+    let mut rig = Rig::with_slow_resumes();
+    for slot in 1..=6000 {
+        rig.ask_to_resume(slot);
+        if slot != 2 {
+            (rig.inbox).push_back(ViewEvent::Local(ToViews::Hurry(rig.watcher)));
+        }
+        rig.catch_up();
+    }
+
+    assert!((1000..5000).contains(&rig.resumed_before(2)));
 }
