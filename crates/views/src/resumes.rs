@@ -4,7 +4,7 @@
 //! as a hundred transactions. So those who are waiting are taken together: the tables are frozen once
 //! for all of them, jobs work out once what each feed has had, and what changes meanwhile is kept by feed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Missed, Permit, Reader, Ticket, ToViews, Watch};
@@ -14,6 +14,7 @@ use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
 
 use super::Place;
+use super::queue::Queue;
 use crate::limits::{
     MAX_LOAD_BACKLOG_BYTES, MAX_WAITING_RESUMES, RESUME_ROWS_FACTOR, RESUMES_PER_JOB,
     RESUMES_PER_ROUND, VOUCHED_RESUME_ROWS_FACTOR,
@@ -21,7 +22,7 @@ use crate::limits::{
 
 #[derive(Default)]
 pub(super) struct Resumes {
-    waiting: VecDeque<(Position, Watch, Permit)>,
+    waiting: Queue<(Position, Permit)>,
     /// Those of the present round that are still with a job.
     running: BTreeMap<Ticket, Resume>,
     /// The operations of their feeds since the round began. A feed that has lost some is absent.
@@ -53,7 +54,15 @@ impl Resumes {
     }
 
     pub(super) fn add(&mut self, from: Position, watch: Watch, permit: Permit) {
-        self.waiting.push_back((from, watch, permit));
+        self.waiting.push(watch, (from, permit));
+    }
+
+    pub(super) fn hurry(&mut self, ticket: Ticket) {
+        if let Some(turn) = self.waiting.turn_of(ticket) {
+            let (mut watch, with) = self.waiting.take(turn);
+            watch.holds_replies = true;
+            self.waiting.push(watch, with);
+        }
     }
 
     pub(super) fn has_waiting(&self) -> bool {
@@ -67,7 +76,9 @@ impl Resumes {
     /// The next to join a round that has `size` so far, once the last round is over.
     pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
         let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;
-        self.waiting.pop_front_if(|_| has_room)
+        let (turn, _) = self.waiting.first().filter(|_| has_room)?;
+        let (watch, (from, permit)) = self.waiting.take(turn);
+        Some((from, watch, permit))
     }
 
     pub(super) fn begin_round(
@@ -127,8 +138,8 @@ impl Resumes {
     }
 
     pub(super) fn take_waiting(&mut self, ticket: Ticket) -> Option<Watch> {
-        let place = self.waiting.iter().position(|it| it.1.ticket == ticket)?;
-        self.waiting.remove(place).map(|(_, watch, _)| watch)
+        let turn = self.waiting.turn_of(ticket)?;
+        Some(self.waiting.take(turn).0)
     }
 
     pub(super) fn take_running(&mut self, ticket: Ticket) -> Option<Resume> {
@@ -140,8 +151,7 @@ impl Resumes {
     }
 
     pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        let waiting = self.waiting.iter().map(|(_, watch, _)| watch.ticket);
-        waiting.chain(self.running.keys().copied())
+        self.waiting.tickets().chain(self.running.keys().copied())
     }
 
     pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {

@@ -156,6 +156,10 @@ impl Watches {
         self.resumes.has_waiting() && !self.resumes.is_running()
     }
 
+    pub(super) fn hurry(&mut self, ticket: Ticket) {
+        self.resumes.hurry(ticket);
+    }
+
     pub(super) fn remember(&mut self, changes: &Arc<ChangeLog>, effects: &mut Vec<Effect>) {
         self.recorder.record(changes, effects);
     }
