@@ -30,6 +30,23 @@ compiler version gives other bytes.
 The builder passes `--crate-type cdylib` and the profile itself. So a module's manifest has nothing
 to get wrong, and natively it is a plain library: Clippy checks it, and clients share its row types.
 
+## A wrapper for the compiler and the linker
+
+Those five checkouts each held the SDK. A package outside the workspace gave other bytes in each folder ([B9803](../bugs/modules/B9803-same-source-other-bytes.md)),
+and a quick build lost the declarations in a library's unreferenced objects ([B9802](../bugs/modules/B9802-dev-leaves-out-a-library.md)). Neither Cargo nor the compiler has a stable setting for either.
+
+| Option | Why not |
+|---|---|
+| Refuse packages outside the workspace | Sharing a crate with the client is ordinary |
+| Build in a made-up workspace, through a link to the packages' common folder | It loses the game's lock file, patches and configuration, misses absolute paths, and links need privileges on Windows |
+| Link-time optimisation in quick builds | It optimises every library again at each edit |
+| `-Zpre-link-arg` | It is unstable, and can only take all libraries whole. That was tried through the wrapper, and made a module of 90 MB |
+| Have `reprise` itself be the wrapper | The builder is also a library in a project's tests, where there is no `reprise` |
+
+Only the chosen one was built. The builder carries the source of a small program, compiles it once in each output folder, and names it as `RUSTC_WRAPPER` and as the linker.
+That takes the native toolchain, which macros need already. A user's own `RUSTC_WRAPPER`, such as a cache, is no longer used for modules.
+It has run only on Linux, with Debian's compiler. With rustup's it finds `rust-lld` on the path that the compiler gives its linker.
+
 ## Not tried
 
 That machine had Debian's packages already and no rustup server, so the steps that install things, here

@@ -40,6 +40,7 @@ pub(crate) fn toolchain(usual_sysroot: &Path) -> Result<Toolchain> {
     let mut toolchain = Toolchain {
         cargo: CARGO.into(),
         rustc: RUSTC.into(),
+        linker,
         flags: Vec::new(),
     };
     let version = system::run(Command::new(RUSTC).arg("-vV"))?;
@@ -52,10 +53,7 @@ pub(crate) fn toolchain(usual_sysroot: &Path) -> Result<Toolchain> {
 
     // Debian's Cargo can fetch nothing from Git, since the system's libgit2 is older than it expects.
     toolchain.cargo = "cargo".into();
-    toolchain.flags = vec![
-        format!("--sysroot={}", sysroot.display()),
-        format!("-Clinker={}", linker.display()),
-    ];
+    toolchain.flags = vec![format!("--sysroot={}", sysroot.display())];
     Ok(toolchain)
 }
 

@@ -12,6 +12,7 @@ mod system;
 mod toolchain;
 #[cfg(feature = "typescript")]
 pub mod typescript;
+mod wrapper;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -105,11 +106,13 @@ fn compile(
     profile: Profile,
     adjust: impl FnOnce(&mut Command),
 ) -> Result<Built> {
-    let mut command = build_command(&Toolchain::find(&package.folder)?, package, profile);
-    adjust(&mut command);
+    let toolchain = Toolchain::find(&package.folder)?;
 
     // Cargo's own lock is released before we have read what it built.
     let _lock = system::lock(&package.output)?;
+    let wrapper = wrapper::find(&toolchain, package)?;
+    let mut command = build_command(&toolchain, &wrapper, package, profile);
+    adjust(&mut command);
     system::run(&mut command)
         .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
 
@@ -162,13 +165,21 @@ pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
     Ok(built[name].clone())
 }
 
-fn build_command(toolchain: &Toolchain, package: &Package, profile: Profile) -> Command {
-    let mut flags = vec![format!("-Clink-arg=-zstack-size={STACK_BYTES}")];
+fn build_command(
+    toolchain: &Toolchain,
+    wrapper: &Path,
+    package: &Package,
+    profile: Profile,
+) -> Command {
+    let mut flags = vec![
+        format!("-Clinker={}", wrapper.display()),
+        format!("-Clink-arg=-zstack-size={STACK_BYTES}"),
+    ];
 
     // Panics name their source file. The module's bytes must not depend on where that was.
     let fetched = [("registry/src", "registry"), ("git/checkouts", "git")]
         .map(|(folder, name)| Some((system::cargo_home()?.join(folder), name.to_owned())));
-    for (folder, name) in fetched.iter().flatten().chain(&package.sources) {
+    for (folder, name) in fetched.iter().flatten() {
         flags.push(format!("--remap-path-prefix={}={name}", folder.display()));
     }
 
@@ -177,6 +188,9 @@ fn build_command(toolchain: &Toolchain, package: &Package, profile: Profile) -> 
         .args(["rustc", "--lib", "--crate-type", "cdylib", "--release"])
         .args(["--quiet", "--target", TARGET, "--target-dir"])
         .arg(&package.output)
+        .env("RUSTC_WRAPPER", wrapper)
+        .env("RUSTC_WORKSPACE_WRAPPER", "")
+        .env("REPRISE_LINKER", &toolchain.linker)
         // A folder that the user shares between checkouts would let Cargo take another's build for this one's.
         .env("CARGO_BUILD_BUILD_DIR", &package.output)
         .envs(

@@ -14,8 +14,8 @@ use crate::package::Package;
 const CUSTOM_SECTION: u8 = 0;
 /// The magic number and the version.
 const HEADER_BYTES: usize = 8;
-/// What stripping a module removes, beside the sections of DWARF.
-const SYMBOL_SECTIONS: [&str; 3] = ["name", "producers", "target_features"];
+/// What stripping a module removes, beside the sections of DWARF. The first comes with a library that is linked whole.
+const SYMBOL_SECTIONS: [&str; 4] = [".rmeta", "name", "producers", "target_features"];
 /// A loop's own instruction has no line. It takes the first that one of this many after it has.
 const LOOP_HEAD_INSTRUCTIONS: usize = 64;
 

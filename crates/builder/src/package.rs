@@ -19,8 +19,6 @@ pub(crate) struct Package {
     /// Apart from native builds, whose flags and perhaps whose compiler differ, and from any other
     /// project's.
     pub(crate) output: PathBuf,
-    /// Folders outside the workspace that sources come from, each with a name to show instead.
-    pub(crate) sources: Vec<(PathBuf, String)>,
     /// What its `Cargo.toml` calls the SDK.
     #[cfg(feature = "predicted")]
     pub(crate) sdk_name: String,
@@ -77,20 +75,15 @@ impl Package {
             format!("a module is a library: add {}/src/lib.rs", folder.display())
         })?;
 
-        // Cargo already names the workspace's own files by relative paths.
-        let sources = (member.dependencies.iter())
-            .filter_map(Dependency::source)
-            .filter(|(path, _)| !path.starts_with(&metadata.workspace_root));
         let sdk = (member.dependencies.iter()).filter(|it| it.name == SDK);
         #[cfg(feature = "predicted")]
         let sdk_name = sdk.clone().find_map(|it| it.rename.clone());
-        let sdk = sdk.filter_map(Dependency::source);
+        let sdk = sdk.filter_map(|it| it.path.as_deref()?.ancestors().nth(2));
         Ok(Self {
             #[cfg(feature = "predicted")]
             sdk_name: sdk_name.unwrap_or_else(|| SDK.to_owned()),
-            sdk: (sdk.flat_map(|(root, _)| SDK_FOLDERS.map(|it| root.join(it)))).collect(),
+            sdk: (sdk.flat_map(|root| SDK_FOLDERS.map(|it| root.join(it)))).collect(),
             workspace: metadata.workspace_root.clone(),
-            sources: sources.collect(),
             output: metadata.output(&folder, &library),
             library,
             folder,
@@ -130,17 +123,6 @@ impl Member {
     fn library(&self) -> Option<String> {
         let is_library = |it: &&Target| it.kind.iter().any(|kind| kind.ends_with("lib"));
         Some(self.targets.iter().find(is_library)?.name.replace('-', "_"))
-    }
-}
-
-impl Dependency {
-    /// The SDK brings other crates of its repository with it, so it stands for all of that.
-    fn source(&self) -> Option<(PathBuf, String)> {
-        let path = self.path.as_deref()?;
-        Some(match self.name.as_str() {
-            SDK => (path.ancestors().nth(2)?.to_owned(), "reprise".to_owned()),
-            name => (path.to_owned(), name.to_owned()),
-        })
     }
 }
 

@@ -12,6 +12,8 @@ pub(crate) const TARGET: &str = "wasm32-unknown-unknown";
 pub(crate) struct Toolchain {
     pub(crate) cargo: PathBuf,
     pub(crate) rustc: PathBuf,
+    /// The compiler puts its own on the path when it links.
+    pub(crate) linker: PathBuf,
     /// What the compiler must be told before it can build for [`TARGET`].
     pub(crate) flags: Vec<String>,
 }
@@ -35,6 +37,7 @@ impl Toolchain {
         Ok(Self {
             cargo: "cargo".into(),
             rustc: "rustc".into(),
+            linker: "rust-lld".into(),
             flags: Vec::new(),
         })
     }

@@ -88,7 +88,7 @@ fn a_module_outside_the_repository_names_no_folder_of_this_machine() {
     let wasm = build_module(&folder).unwrap();
 
     let text = String::from_utf8_lossy(&wasm);
-    assert!(text.contains("reprise/sdk/module/src/guest"));
+    assert!(text.contains("reprise-module/src/guest"));
     for local in [
         sdk.to_str().unwrap(),
         folder.path().to_str().unwrap(),
