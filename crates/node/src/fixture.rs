@@ -12,14 +12,15 @@ use rand::SeedableRng;
 use reprise_actor::{Effect, Now, Tuning};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_snapshot::{Label, Snapshot, SnapshotOptions, Writer};
-use reprise_types::{Epoch, LogIndex, Moment, Timestamp, WorldId};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::World;
 
 use crate::host::Host;
 use crate::host::context::Context;
-use crate::host::requests::HostView;
+use crate::host::requests::{HostRequest, HostView};
 use crate::host::shard::ShardState;
 use crate::peers::Peers;
+use crate::peers::message::{Body, Message};
 
 const WORLD: WorldId = WorldId(1);
 
@@ -45,6 +46,31 @@ pub(crate) fn with_context(test: impl FnOnce(&mut Context<'_>)) {
     ));
 }
 
+/// Runs a turn as a worker would, and returns the messages that it has sent about its world.
+pub(crate) fn sent_by(
+    context: &mut Context<'_>,
+    turn: impl FnOnce(&mut Context<'_>),
+) -> Vec<(NodeId, Message)> {
+    let mut requests = Vec::new();
+    turn(&mut Context::new(
+        context.world,
+        context.configuration,
+        HostView::shared(&context.host, &mut requests),
+        context.shard,
+        &mut Default::default(),
+        context.clocks,
+        context.effects,
+    ));
+    let sent = requests.into_iter().filter_map(|it| match it.1 {
+        HostRequest::Send(peer, _, body) => match *body {
+            Body::World(_, message) => Some((peer, message)),
+            _ => None,
+        },
+        _ => None,
+    });
+    sent.collect()
+}
+
 /// Runs the jobs that have been asked for, and returns their names.
 pub(crate) fn run_jobs(context: &mut Context<'_>) -> Vec<&'static str> {
     let mut names = Vec::new();
@@ -59,10 +85,14 @@ pub(crate) fn run_jobs(context: &mut Context<'_>) -> Vec<&'static str> {
 
 /// One of an empty world, at that entry.
 pub(crate) fn snapshot(index: u64) -> Snapshot {
+    snapshot_in(Epoch(1), index)
+}
+
+pub(crate) fn snapshot_in(epoch: Epoch, index: u64) -> Snapshot {
     let label = Label {
         world: WORLD,
         index: LogIndex(index),
-        epoch: Epoch(1),
+        epoch,
         configuration: Default::default(),
     };
     let frozen = World::new(Runtime::new(Compilation::Serial).unwrap()).freeze();

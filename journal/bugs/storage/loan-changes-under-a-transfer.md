@@ -13,6 +13,6 @@ The trace does not show the offers, so this was read from the code. The fix acts
 
 **Left.** If that word is lost with a link, the checksum still catches the piece.
 
-**Test.** Only that seed, which failed without the fix and passed with it. It has no directed scenario yet, so the next reshuffle leaves it to chance. `--coverage` counts the path.
+**Test.** `a_snapshot_is_withdrawn_from_those_who_are_fetching_it_when_another_takes_its_index`, beside the code. That seed also failed without the fix and passed with it. `--coverage` counts the path.
 
 **Cost.** A set of peers for each loan.

@@ -208,3 +208,48 @@ impl SnapshotLeases {
         damaged
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Epoch;
+
+    use super::*;
+    use crate::fixture::{run_jobs, sent_by, snapshot_in, with_context};
+
+    const INDEX: LogIndex = LogIndex(7);
+
+    /// Peers 2 and 3 have been offered one snapshot, and a piece is being read for 2, when 4 is offered one of this
+    /// epoch. Returns who is told of a withdrawal, and whether that piece is still to be sent.
+    fn after_an_offer_from(epoch: Epoch) -> (Vec<NodeId>, bool) {
+        let (mut leases, mut withdrawn) = (SnapshotLeases::default(), Vec::new());
+        with_context(|context| {
+            let sent = sent_by(context, |context| {
+                for (peer, epoch) in [(2, Epoch(1)), (3, Epoch(1)), (4, epoch)] {
+                    let (snapshot, past) = (snapshot_in(epoch, INDEX.0), Default::default());
+                    leases.offer(NodeId(peer), snapshot, Proof::Proven, past, context);
+                    if peer == 2 {
+                        leases.lend(NodeId(peer), INDEX, 0, context);
+                    }
+                }
+            });
+            assert_eq!(run_jobs(context), ["read a piece"]);
+            withdrawn.extend(sent.into_iter().filter_map(|(peer, it)| {
+                matches!(
+                    it,
+                    Message::Snapshot(SnapshotMessage::Withdrawn { index: INDEX })
+                )
+                .then_some(peer)
+            }));
+        });
+        assert!(leases.snapshots().map(|it| it.label().epoch).eq([epoch]));
+        (withdrawn, !leases.reads.is_empty())
+    }
+
+    #[test]
+    fn a_snapshot_is_withdrawn_from_those_who_are_fetching_it_when_another_takes_its_index() {
+        let borrowers = vec![NodeId(2), NodeId(3)];
+
+        assert_eq!(after_an_offer_from(Epoch(2)), (borrowers, false));
+        assert_eq!(after_an_offer_from(Epoch(1)), (Vec::new(), true));
+    }
+}

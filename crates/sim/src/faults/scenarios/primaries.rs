@@ -47,12 +47,7 @@ impl Simulation {
         let name = self.checker.history(world)?.name.clone();
         self.ask_as_operator(primary, RequestKind::Failover, name);
         self.until("another primary", |it| {
-            !both_serve(it)
-                || it
-                    .checker
-                    .ledger
-                    .primary(world)
-                    .is_some_and(|it| it != primary)
+            !both_serve(it) || it.has_another_primary(world, primary)
         })?;
         require!(
             Promise::Progress,

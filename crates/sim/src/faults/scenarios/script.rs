@@ -20,6 +20,10 @@ pub(super) const fn ms(count: u64) -> Duration {
 }
 
 impl Simulation {
+    pub(super) fn has_another_primary(&self, world: WorldId, old: NodeId) -> bool {
+        (self.checker.ledger.primary(world)).is_some_and(|it| it != old)
+    }
+
     /// Stops at the very event that makes the condition true.
     pub(super) fn until(&mut self, goal: &str, is_done: impl Fn(&Self) -> bool) -> Checked {
         let deadline = self.now() + TIMEOUT;

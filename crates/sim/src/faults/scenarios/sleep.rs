@@ -36,12 +36,7 @@ impl Simulation {
 
         self.switch_off(primary);
         self.until("an election", |it| {
-            it.copy(survivor, world).is_some()
-                || it
-                    .checker
-                    .ledger
-                    .primary(world)
-                    .is_some_and(|it| it != primary)
+            it.copy(survivor, world).is_some() || it.has_another_primary(world, primary)
         })?;
         self.run_for(ms(200))?;
         require!(

@@ -30,12 +30,7 @@ impl Simulation {
         let voters @ [primary, ..] = self.cast(world);
         let silent_at = self.now();
         self.sever(primary, &voters[1..]);
-        let is_replaced = |it: &Self| {
-            it.checker
-                .ledger
-                .primary(world)
-                .is_some_and(|it| it != primary)
-        };
+        let is_replaced = |it: &Self| it.has_another_primary(world, primary);
         self.until("another primary", is_replaced)?;
         let gap = self.now().since(silent_at);
         require!(
