@@ -2,7 +2,8 @@
 //! it has been deleted. Only the directory knows these, and that is lost with its cluster.
 //!
 //! Settings are named by the directory's position, and the latest count. So neither a copy that is behind nor a
-//! write that the store applies late can undo a change.
+//! write that the store applies late can undo a change. They are written twice, since nothing else would show that
+//! the latest were lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, iter};
@@ -67,7 +68,14 @@ enum Mark {
     /// It is there only for a moment.
     Probe,
     Vouched,
-    Settings(Stamp),
+    Settings(Stamp, File),
+}
+
+/// The one that is read comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum File {
+    Spare,
+    Main,
 }
 
 impl Name for Mark {
@@ -78,8 +86,16 @@ impl Name for Mark {
             ["deleted"] => Self::Deleted,
             ["probe"] => Self::Probe,
             ["vouched"] => Self::Vouched,
-            ["settings", era, position] => {
-                Self::Settings((era.parse().ok()?, Position(position.parse().ok()?)))
+            [name @ ("settings" | "spare"), era, position] => {
+                let stamp = (era.parse().ok()?, Position(position.parse().ok()?));
+                Self::Settings(
+                    stamp,
+                    if *name == "spare" {
+                        File::Spare
+                    } else {
+                        File::Main
+                    },
+                )
             }
             _ => return None,
         })
@@ -94,13 +110,18 @@ impl fmt::Display for Mark {
             Self::Deleted => write!(out, "{ACCESS}/deleted"),
             Self::Probe => write!(out, "{ACCESS}/probe"),
             Self::Vouched => write!(out, "{ACCESS}/vouched"),
-            Self::Settings((era, position)) => write!(out, "{ACCESS}/settings_{era}_{position}"),
+            Self::Settings((era, position), File::Main) => {
+                write!(out, "{ACCESS}/settings_{era}_{position}")
+            }
+            Self::Settings((era, position), File::Spare) => {
+                write!(out, "{ACCESS}/spare_{era}_{position}")
+            }
         }
     }
 }
 
 fn latest_settings(marks: &[Mark]) -> Option<Mark> {
-    (marks.last().copied()).filter(|it| matches!(it, Mark::Settings(_)))
+    (marks.last().copied()).filter(|it| matches!(it, Mark::Settings(..)))
 }
 
 impl Archive {
@@ -134,7 +155,7 @@ impl Archive {
     /// Where the directory stood when it gave those.
     pub fn settings_stamp(&self) -> Result<Option<Stamp>> {
         Ok(match latest_settings(&self.marks()?) {
-            Some(Mark::Settings(stamp)) => Some(stamp),
+            Some(Mark::Settings(stamp, _)) => Some(stamp),
             _ => None,
         })
     }
@@ -172,16 +193,11 @@ impl Archive {
     pub fn record(&self, facts: &Facts, earlier: &Facts) -> Result<()> {
         let marks = self.marks()?;
         if let Some((stamp, settings)) = &facts.settings {
-            let (own, latest) = (Mark::Settings(*stamp), latest_settings(&marks));
+            let (own, latest) = (Mark::Settings(*stamp, File::Main), latest_settings(&marks));
             // What they were before may be on its way to the store still.
             let has_changed = (earlier.settings.as_ref()).is_some_and(|it| it.1 != *settings);
-            let is_there = |mark| Ok(self.get(&mark)? == wire::encode(settings));
-            let is_there = |mark| is_there(mark).or_else(ArchiveError::or_default_if_damaged);
-            if facts.home.is_some()
-                && latest <= Some(own)
-                && (has_changed || !latest.map_or(Ok(false), is_there)?)
-            {
-                self.put(&own, &wire::encode(settings))?;
+            if facts.home.is_some() && latest <= Some(own) {
+                self.record_settings((*stamp, settings), has_changed, &marks)?;
             }
             match (settings.testers.is_some(), marks.contains(&Mark::Closed)) {
                 _ if latest > Some(own) => {}
@@ -211,6 +227,35 @@ impl Archive {
             (None, true) if earlier.deletion.is_some() => self.remove(iter::once(Mark::Deleted)),
             _ => Ok(()),
         }
+    }
+
+    /// If the latest in the archive are the same, only a file that they lack is written.
+    fn record_settings(
+        &self,
+        (stamp, settings): (Stamp, &WorldSettings),
+        has_changed: bool,
+        marks: &[Mark],
+    ) -> Result<()> {
+        let (body, latest) = (wire::encode(settings), latest_settings(marks));
+        let is_same = |mark| Ok(self.get(&mark)? == body);
+        let is_same = |mark| is_same(mark).or_else(ArchiveError::or_default_if_damaged);
+        let (stamp, written) = match latest {
+            Some(mark @ Mark::Settings(stamp, _)) if !has_changed && is_same(mark)? => {
+                (stamp, marks)
+            }
+            _ => (stamp, &[][..]),
+        };
+        // Most worlds, and all matches, never have any that were chosen for them, and are spared a write.
+        let is_first =
+            (marks.iter()).all(|it| !matches!(it, Mark::Settings(other, _) if *other < stamp));
+        let is_plain =
+            is_first && (settings.match_of.is_some() || *settings == WorldSettings::default());
+        let files = [File::Main]
+            .into_iter()
+            .chain((!is_plain).then_some(File::Spare));
+        (files.map(|it| Mark::Settings(stamp, it)))
+            .filter(|it| !written.contains(it))
+            .try_for_each(|it| self.put(&it, &body))
     }
 
     /// Whether an earlier life's voters have vouched for it since this one began, so that both were live at once.

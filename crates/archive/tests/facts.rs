@@ -40,6 +40,25 @@ fn the_latest_settings_count_whichever_process_records_them_and_in_whatever_orde
 }
 
 #[test]
+fn a_change_of_settings_outlasts_the_loss_of_any_one_file_which_is_then_written_again() {
+    let (first, mut second) = (facts(9, false), facts(10, false));
+    second.settings.as_mut().unwrap().1.quota_bytes = Some(1 << 30);
+    let bucket = Arc::new(MemoryBucket::default());
+    let archive = Archive::new(bucket.clone(), "w", Timeline::first(7));
+    archive.record(&first, &Facts::default()).unwrap();
+    archive.record(&second, &first).unwrap();
+    let paths = Vec::from_iter(bucket.contents().keys().cloned());
+
+    for path in paths.iter().filter(|it| it.ends_with("_0_10")) {
+        bucket.contents().remove(path);
+
+        assert_eq!(archive.settings().unwrap().quota_bytes, Some(1 << 30));
+        archive.record(&second, &second).unwrap();
+        assert!(bucket.contents().keys().eq(&paths));
+    }
+}
+
+#[test]
 fn only_a_majority_can_say_that_a_world_was_idle() {
     let life = Timeline::first(7);
     let was_idle = |words: &[(u64, i64)]| {

@@ -275,6 +275,8 @@ fn a_world_whose_latest_settings_are_lost_is_not_opened() {
         assert_eq!(testers_at(fleet, before), Ok(testers.clone()));
 
         fleet.remove_files(&fleet.life("west"), &format!("access/settings_0_{stamp}"));
+        assert_eq!(testers_at(fleet, before), Ok(testers.clone()));
+        fleet.remove_files(&fleet.life("west"), &format!("access/spare_0_{stamp}"));
 
         assert_eq!(testers_at(fleet, after), Ok(testers));
         assert_fails(testers_at(fleet, before), "access/closed");
