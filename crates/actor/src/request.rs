@@ -172,7 +172,7 @@ pub enum RecoveryRequest {
     Survey,
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
     /// go on without the writes that it may lack.
-    AcceptLoss(WorldId, EntryId),
+    AcceptLoss(WorldId, EntryId, crate::survey::Horizon),
     /// The archive has this entry of this world. The answer names the world if this node's copy lacks it, and has no
     /// primary. That copy then waits for the entry, or for a loss to be accepted.
     Archived(WorldId, EntryId),

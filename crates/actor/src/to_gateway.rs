@@ -157,7 +157,11 @@ pub enum Done {
     Inspected(Position, Hashes, QuotaUsage, usize),
     Logs(LogPage),
     FailedTimers(Box<FailedTimersPage>),
-    Outside(Position, std::sync::Arc<reprise_world::outside::Outside>),
+    Outside(
+        Position,
+        std::sync::Arc<reprise_world::outside::Outside>,
+        Box<[reprise_types::input::Ancestor]>,
+    ),
     Surveyed(Box<crate::survey::Inventory>),
     /// The leap of the calendar that had been withheld.
     ClockAccepted(Result<Duration, Error>),

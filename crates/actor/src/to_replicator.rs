@@ -295,7 +295,7 @@ pub enum Loss {
     /// This machine is gone for good, unless it has a disk other than those that the operator knows of.
     Node(NodeId, Option<Vec<DiskId>>),
     /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
-    Accepted(WorldId, EntryId),
+    Accepted(WorldId, EntryId, crate::survey::Horizon),
     /// The archive has this entry of this world, which must not go on without it until a loss is accepted.
     Archived(WorldId, EntryId),
     /// This copy, if its log ends here and cannot be run, is to keep only the part that can.

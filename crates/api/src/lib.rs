@@ -392,7 +392,9 @@ impl Api<'_> {
             (Done::FailedTimers(page), _) => {
                 self.respond(pending.requester, Ok(failed_timers::describe(&page)))
             }
-            (Done::Outside(position, it), _) => self.on_outside(ticket, pending, position, &it),
+            (Done::Outside(position, it, ancestors), _) => {
+                self.on_outside(ticket, pending, position, (&it, &ancestors))
+            }
             (Done::Surveyed(it), _) => self.respond(pending.requester, Ok(json!(it))),
             (Done::ClockAccepted(leap), _) => {
                 let answer = leap.map(|it| json!({"leap_s": it.as_secs()}));

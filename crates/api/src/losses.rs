@@ -37,7 +37,9 @@ impl Api<'_> {
             &RecoveryRequest::AcceptClock(time) => {
                 return self.ask_replicator(ToReplicator::AcceptClock(ticket, time));
             }
-            &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
+            &RecoveryRequest::AcceptLoss(world, last, horizon) => {
+                Loss::Accepted(world, last, horizon)
+            }
             &RecoveryRequest::Archived(world, entry) => Loss::Archived(world, entry),
             &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
             &RecoveryRequest::Fence(is_up) => match self.listed_world(pending) {

@@ -44,6 +44,7 @@ pub(crate) enum Doer {
 /// Applies a batch of one input. Returns what was done, and whether the module was changed.
 pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEvent>, bool)> {
     let (before, mut output) = (world.tables().schema().clone(), Output::default());
+    let start = world.position();
     output.transcript = Some(Vec::new());
     world.apply(batch, &mut output)?;
 
@@ -79,8 +80,9 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<HistoryEv
             reducer: name.to_owned(),
             message: it.sql.clone(),
         });
+        let switched_at = world.switched_at().filter(|&it| it > start);
         history_events.push(HistoryEvent {
-            position: world.position(),
+            position: switched_at.unwrap_or(world.position()),
             time,
             schema: before,
             caller,

@@ -87,7 +87,7 @@ impl Past {
     }
 
     /// The same for a world that may have no module there.
-    pub(crate) fn any_state_at(&self, point: Point) -> Result<State> {
+    pub fn any_state_at(&self, point: Point) -> Result<State> {
         self.check_has_come(point)?;
         let state = self.replay_to(point)?;
         // A world that has lost every copy has kept nothing, which its position shows.

@@ -28,8 +28,8 @@ pub(crate) struct ReplayCursor<'a> {
     input_start: Position,
     /// Whether that was a tick.
     has_ticked: bool,
-    /// Whether it was one that may run several messages or outcomes.
-    has_heard: bool,
+    /// Whether it was one that may run several messages or outcomes, or a switch that its events may follow.
+    has_several_positions: bool,
     has_run: bool,
     has_ended: bool,
 }
@@ -72,7 +72,7 @@ impl<'a> ReplayCursor<'a> {
             witness: Witness::default(),
             input_start: Position(0),
             has_ticked: false,
-            has_heard: false,
+            has_several_positions: false,
             has_run: false,
             has_ended: false,
         }
@@ -163,7 +163,7 @@ impl<'a> ReplayCursor<'a> {
     /// Whether the halt at this point may have left some of an input undone.
     pub(crate) fn may_be_within_input(&self, point: Point) -> bool {
         let is_due = (self.world.next_due()).is_some_and(|it| it <= self.world.time());
-        (self.has_ticked && is_due || self.has_heard)
+        (self.has_ticked && is_due || self.has_several_positions)
             && point == Point::Position(self.world.position())
     }
 
@@ -251,8 +251,9 @@ impl<'a> ReplayCursor<'a> {
             .pop_front_if(|_| is_wanted(time.max(self.world.time())));
         if let Some(input) = &input {
             (self.input_start, self.has_run) = (self.world.position(), true);
-            self.has_heard = matches!(input, Input::Outside(_))
-                || (input.keyed()).is_some_and(|it| matches!(it.action, Action::Outside(_)));
+            self.has_several_positions = matches!(input, Input::Outside(_))
+                || (input.keyed()).is_some_and(|it| matches!(it.action, Action::Outside(_)))
+                || matches!(input, Input::Upgrade { .. } | Input::UpgradeWithin { .. });
             self.has_ticked = matches!(
                 input,
                 Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick

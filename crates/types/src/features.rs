@@ -182,6 +182,10 @@ features! {
     upgrades_wait_for_jobs: 5,
     /// The last of those jobs, if it repeats, leaves time for the switch before it begins again.
     jobs_rest_for_upgrades: 7,
+    /// An upgrade also waits for the jobs that are part way through a table which it drops.
+    drops_wait_for_jobs: 9,
+    /// A switch takes a second position if its upgrade reducer has emitted events, and views hear them there.
+    events_follow_the_switch: 9,
     /// Publishing the live module with another ceiling runs no upgrade reducer.
     same_module_skips_upgrade_reducer: 5,
     /// A world remembers the signatures that upgrades have taken from its reducers.
@@ -321,6 +325,12 @@ features! {
     guards_unfinished_restores: 7,
     /// A world that is half restored takes no order about its outbox, settings, secrets, senders or webhooks.
     unopened_worlds_take_no_orders: 9,
+    /// A restore does not begin in a world that has settings, secrets or senders of its own.
+    restores_erase_no_orders: 9,
+    /// A world with no module may be told its ancestor, which shows that a restore has given it all of that one's orders.
+    bare_worlds_know_ancestors: 9,
+    /// An era begins beyond the later worlds of its name that were given up.
+    eras_pass_lost_successors: 9,
     /// A restore opens a world only if no other has begun there since it did.
     openings_follow_their_beginning: 9,
     /// A restore takes an outbox in which every request has failed with the longest error.

@@ -249,7 +249,8 @@ pub struct Beginning {
     pub era: u64,
     /// The cluster's, which a new world starts at.
     pub revision: Revision,
-    /// How far earlier worlds of its name are known to have come, if there may have been any.
+    /// How far earlier worlds of its name are known to have come, if there may have been any. For an era, they
+    /// include those that had taken its place, and have been given up.
     pub predecessors: Option<Position>,
 }
 

@@ -182,7 +182,7 @@ pub(crate) const MAX_FORMS_TRIED: usize = 16;
 pub(crate) const MAX_IDLE_ROW_BYTES: usize = 1024;
 /// The timers of one table whose rows are brought into the cache together.
 pub(crate) const TIMERS_WARMED: usize = 16;
-/// How long an upgrade that changes a table's keys waits for the jobs that are part way through it.
+/// How long an upgrade that drops a table or changes its keys waits for the jobs that are part way through it.
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);

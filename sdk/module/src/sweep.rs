@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use reprise_types::{Blob, Data, Field, Malformed, Reader, Timestamp, Type, cursor, row};
 
-use crate::{Result, Row, Table, Timer, Tx};
+use crate::declarations::{Declaration, TableDeclaration};
+use crate::{Result, Row, Table, Timer, Tx, ensure};
 
 /// Keeps the next slice out of the tick that ran this one.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -31,8 +32,9 @@ impl Tx {
     /// When there are none, returns the job as the visits have left it, with its cursor back at the start.
     ///
     /// Call it from the job's timer reducer. Every row that exists throughout is visited exactly
-    /// once. A slice that fails is rolled back, and ends the job. An upgrade that changes the
-    /// table's keys waits for the job to end.
+    /// once. A slice that fails is rolled back, and ends the job. An upgrade that drops the
+    /// table or changes its keys waits for the job to end. A slice fails if the job is part way
+    /// through another table.
     ///
     /// A job with an `#[every]` column sweeps the whole table once in each period. If one of its
     /// slices fails, it tries that slice again a period later.
@@ -70,7 +72,8 @@ impl Tx {
         assert!(slice_rows > 0, "a sweep must visit some rows in each slice");
         let began = std::mem::take(job.progress().0);
         let Cursor(Blob(mut reached)) = began.clone();
-        if let Some((key, _)) = cursor::split(&reached) {
+        if let Some((key, table)) = cursor::split(&reached) {
+            check_table(table, R::declaration())?;
             reached.truncate(key.len());
         }
         // Slices overwrite the due time, so the cursor carries the one that the first slice found.
@@ -151,6 +154,28 @@ impl Tx {
         let rows = self.table().by_key().between(lower, Bound::Unbounded);
         rows.first()
     }
+}
+
+/// A key of one table is no place in another. A name that no table answers to is from before a rename, since
+/// an upgrade does not drop a table under a job.
+fn check_table(begun: &[u8], swept: &TableDeclaration) -> Result {
+    let is_begun = |table: &TableDeclaration| {
+        table.name.as_bytes() == begun || table.heritage.was.map(str::as_bytes) == Some(begun)
+    };
+    if is_begun(swept) {
+        return Ok(());
+    }
+    for declaration in inventory::iter::<Declaration> {
+        if let Declaration::Table(table) = declaration {
+            ensure!(
+                !is_begun(table),
+                "this job is part way through `{}`, and cannot go on in `{}`: let it end there, or clear its cursor",
+                table.name,
+                swept.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn columns_of<J: Job>() -> Vec<Field> {

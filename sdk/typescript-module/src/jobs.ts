@@ -5,7 +5,7 @@
 
 import { engine } from "./engine.js";
 import type { Tx } from "./reducers.js";
-import type { TableDeclaration } from "./registry.js";
+import { registry, type TableDeclaration } from "./registry.js";
 import type { AnyTable, Table } from "./tables.js";
 import type { Timestamp, Type } from "./types.js";
 
@@ -39,7 +39,8 @@ export function sweep(
   if (!(sliceRows >= 1)) throw new RangeError("a sweep must visit some rows in each slice");
 
   const began = job[cursorColumn] as Uint8Array;
-  let reached = keyIn(began);
+  let [reached, begun] = splitCursor(began);
+  if (begun !== undefined) checkTable(begun, over.declaration);
   // Slices overwrite the due time, so the cursor carries the one that the first slice found.
   let nextSweep: Timestamp | undefined;
   const own = firing?.table === this.declaration ? firing.columns : undefined;
@@ -83,6 +84,21 @@ export function sweep(
   return hasEnded;
 }
 
+/**
+ * A key of one table is no place in another. A name that no table answers to is from before a
+ * rename, since an upgrade does not drop a table under a job.
+ */
+function checkTable(begun: string, swept: TableDeclaration): void {
+  const isBegun = ({ name, was }: TableDeclaration) => name === begun || was === begun;
+  if (isBegun(swept)) return;
+  const other = registry.tables.find((it) => isBegun(it.declaration))?.declaration;
+  if (other) {
+    throw new Error(
+      `this job is part way through \`${other.name}\`, and cannot go on in \`${swept.name}\`: let it end there, or clear its cursor`,
+    );
+  }
+}
+
 function hasPeriod({ row, every }: TableDeclaration, job: Job): boolean {
   return (job[row.names[every] ?? ""] ?? null) !== null;
 }
@@ -123,12 +139,12 @@ function splitNextSweep(noted: string): [key: string, due: Timestamp] {
   return [noted.slice(0, keyEnd), new DataView(bytesOf(noted.slice(keyEnd)).buffer).getBigInt64(0)];
 }
 
-function keyIn(cursor: Uint8Array): string {
-  if (!String.fromCharCode(...cursor.subarray(-MARK.length)).endsWith(MARK)) {
-    return String.fromCharCode(...cursor);
-  }
-  const nameEnd = cursor.length - MARK.length - 1;
-  return String.fromCharCode(...cursor.subarray(0, nameEnd - (cursor[nameEnd] ?? 0)));
+function splitCursor(cursor: Uint8Array): [key: string, table: string | undefined] {
+  const text = String.fromCharCode(...cursor);
+  if (!text.endsWith(MARK)) return [text, undefined];
+  const nameEnd = text.length - MARK.length - 1;
+  const keyEnd = nameEnd - text.charCodeAt(nameEnd);
+  return [text.slice(0, keyEnd), text.slice(keyEnd, nameEnd)];
 }
 
 function cursorAt(key: string, table: string): Uint8Array {

@@ -8,11 +8,20 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use reprise_types::membership::{EntryId, LEAST_SEATS};
-use reprise_types::{DiskId, FoundingId, NodeId, Position, WorldId};
+use reprise_types::{DiskId, FoundingId, NodeId, Position, Timestamp, WorldId};
 use serde::{Deserialize, Serialize};
 
 pub use self::forecast::{Extent, Forecast};
 use crate::Member;
+
+/// How far a name had come in what a loss gives up, as far as the archive knows. Its world goes on from beyond that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Horizon {
+    /// That of the world's own last input, or of a successor's.
+    pub time: Option<Timestamp>,
+    /// That of a successor, which has leapt further than the world's own positions can have gone.
+    pub position: Option<Position>,
+}
 
 /// What the directory is called among the worlds.
 pub const DIRECTORY_NAME: &str = "(directory)";

@@ -5,7 +5,7 @@ mod webhooks;
 use std::time::Duration;
 
 use reprise_actor::{OutsideRequest, RequestKind, Ticket, ToExecutor};
-use reprise_types::input::Action;
+use reprise_types::input::{Action, Ancestor};
 use reprise_types::outside::{Order, Payload};
 use reprise_types::{Error, ErrorCode, Features, Position, Trigger, Type, WorldId, json};
 use reprise_world::outside::{Outgoing, Outside};
@@ -93,9 +93,9 @@ impl Api<'_> {
         ticket: Ticket,
         pending: PendingRequest,
         position: Position,
-        outside: &Outside,
+        shown: (&Outside, &[Ancestor]),
     ) {
-        let stepped = self.step_with(ticket, &pending, position, outside);
+        let stepped = self.step_with(ticket, &pending, position, shown);
         self.act_on(ticket, pending, stepped);
     }
 
@@ -104,7 +104,7 @@ impl Api<'_> {
         ticket: Ticket,
         pending: &PendingRequest,
         position: Position,
-        outside: &Outside,
+        (outside, ancestors): (&Outside, &[Ancestor]),
     ) -> Stepped {
         let (
             RequestKind::Outside {
@@ -115,9 +115,7 @@ impl Api<'_> {
         ) = (&pending.kind, pending.world)
         else {
             let mut described = self.describe_outside(position, outside);
-            let catalog = (pending.world).and_then(|it| self.host.route(it).catalog().cloned());
-            let ancestors = catalog.iter().flat_map(|it| it.ancestors());
-            described["ancestors"] = ancestors
+            described["ancestors"] = ancestors.iter()
                 .map(|it| json!({"world": it.name, "nonce": it.nonce.to_string(), "position": it.position, "succession": it.succession}))
                 .collect();
             return Ok(Step::Respond(described));

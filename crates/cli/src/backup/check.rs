@@ -16,8 +16,8 @@ use reprise_types::{Features, Identity, LogIndex, Position, Revision};
 use reprise_world::World;
 
 use super::directory;
-use super::filling;
 use super::jobs::{REQUESTS, side_by_side};
+use super::orders::Orders;
 use super::planning::Decision;
 use super::restore::Restore;
 use super::site::never_overwritten;
@@ -309,10 +309,10 @@ fn fill_all(
 ) -> Result<Sizes> {
     let fill = |world: &Planned| {
         if world.position == Position(0) {
-            let outside = filling::bare_outside(flags, decision, world)?;
+            let orders = Orders::of(flags, decision, world)?;
             let is_older = allowance.is_none() && decision.site.ledger.is_some();
             ensure!(
-                !is_older || outside.secret_names().next().is_none(),
+                !is_older || !orders.has_secrets(),
                 "it has secrets and no module, which nodes of an earlier release cannot take; upgrade them"
             );
             return Ok(0);

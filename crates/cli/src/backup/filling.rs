@@ -1,23 +1,20 @@
 //! Giving a pending name its world. The record has settled the state and the terms, and messages wait for pending
 //! names, so worlds may be filled in any order, by any number of runs.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use reprise_directory::{Ledger, Place};
-use reprise_past::restore::{Facts, LifeId, Planned};
-use reprise_past::{Point, State, Unrecorded, cause_of};
-use reprise_types::{Position, Timestamp};
-use reprise_world::outside::Outside;
+use reprise_past::State;
+use reprise_past::restore::{Facts, Planned};
+use reprise_types::Timestamp;
 use serde_json::Value as Json;
 
 use super::choice::line_of;
-use super::planning::Decision;
-use super::restore::Restore;
+use super::orders::Orders;
 use super::{directory, settings, transfer};
 use crate::access::Access;
-use crate::api::{Request, Target};
+use crate::api::Target;
 use crate::output::Output;
 
 /// The world that a pending name has been given, or a copy.
@@ -62,9 +59,9 @@ impl Filling<'_> {
     }
 
     /// For a source that had no module.
-    pub(super) fn with_orders(&self, outside: &Outside) -> Result<Filled> {
+    pub(super) fn with_orders(&self, orders: &Orders) -> Result<Filled> {
         let (new, filled) = self.create(0)?;
-        (orders(outside).into_iter()).try_for_each(|it| new.send_once(it).map(drop))?;
+        orders.give_to(&new)?;
         Ok(filled)
     }
 
@@ -100,45 +97,4 @@ pub(super) fn last_time_of_line(
     Ok(later
         .find(|it| line(&it.1) == line(&world.from))
         .map(|it| it.0))
-}
-
-/// What a world with no module had been told.
-pub(super) fn bare_outside(
-    flags: &Restore,
-    decision: &Decision,
-    world: &Planned,
-) -> Result<Arc<Outside>> {
-    // A match gets all that from its template.
-    if world.settings.match_of.is_some() {
-        return Ok(Arc::default());
-    }
-    // A record names the first of the lives that have had no module, and the latest has what was ordered last.
-    let recorded = decision.plan.record.iter().flat_map(|it| &it.lives);
-    let rows = (decision.site.ledger.iter()).flat_map(|it| it.lives.values());
-    let is_bare = |it: Place| (it.life, it.position) == (world.from.nonce, Position(0));
-    let successors = recorded
-        .chain(rows)
-        .filter(|it| it.parent.is_some_and(is_bare));
-    let at = flags.at.time().map_or(Point::End, |_| flags.at);
-    let mut last = decision.recordings.bare_state(&world.from, at)?;
-    for life in successors {
-        match decision.recordings.bare_state(&LifeId::from(life), at) {
-            Ok(state) if state.time() > last.time() => last = state,
-            Err(error) if cause_of::<Unrecorded>(&error).is_none() => return Err(error),
-            _ => {}
-        }
-    }
-    Ok(last.outside().clone())
-}
-
-/// The requests that give it its senders, settings and secrets again.
-fn orders(outside: &Outside) -> Vec<Request> {
-    let senders = (outside.accepted()).map(|it| Request::put(format!("senders/{it}"), ""));
-    let settings =
-        (outside.settings()).map(|it| Request::put(format!("settings/{}", it.0), &**it.1));
-    let secrets = outside.secret_names().filter_map(|it| {
-        let sealed = outside.sealed_secret(it)?.to_vec();
-        Some(Request::put(format!("secrets/{it}/sealed"), sealed))
-    });
-    senders.chain(settings).chain(secrets).collect()
 }

@@ -13,6 +13,7 @@ mod fork;
 pub(crate) mod jobs;
 mod list;
 mod listing;
+mod orders;
 pub(crate) mod outbox;
 pub(crate) mod peers;
 mod planning;

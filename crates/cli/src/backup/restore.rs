@@ -17,6 +17,7 @@ use super::choice::{self, Origin};
 use super::commit::commit;
 use super::filling::{self, Filled, Filling};
 use super::jobs::{Threads, side_by_side};
+use super::orders::{self, Orders};
 use super::planning::Planner;
 use super::{directory, outbox, report, rewind, terms, transfer};
 use crate::access::{Access, Testers};
@@ -335,7 +336,7 @@ impl Restore {
             staging: may_be_staging.then_some(checked.is_staging),
         };
         let Some(state) = state else {
-            return filling.with_orders(&*filling::bare_outside(self, checked, world)?);
+            return filling.with_orders(&Orders::of(self, checked, world)?);
         };
         let succession = match self.at {
             Point::End => Succession::Latest,
@@ -404,6 +405,15 @@ impl Restore {
             })?);
         }
         bar.finish_and_clear();
+        for life in ledger
+            .worlds
+            .values()
+            .filter(|it| self.is_of_all(ledger, it))
+        {
+            if let Err(error) = orders::finish(self, checked, ledger, life) {
+                results.insert(life.name.clone(), Err(error));
+            }
+        }
         match self.all {
             true => report::all(results, &plan.left_out, self.dry_run, output),
             false => report::together(results, output),

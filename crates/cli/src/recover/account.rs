@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Bucket};
-use reprise_node::survey::{DIRECTORY_NAME, Extent, Forecast, Survey};
+use reprise_node::survey::{DIRECTORY_NAME, Extent, Forecast, Horizon, Survey};
 use reprise_past::{Point, Reach, Recording};
 use reprise_types::{Position, Timestamp};
 use serde_json::{Value as Json, json};
 
+use super::horizon;
 use crate::api::Target;
 use crate::backup::outbox::describe_crossed;
 use crate::backup::peers::{Disagreement, Records};
@@ -125,6 +126,7 @@ pub(super) struct Account {
     forecast: Forecast,
     /// It is looked up before the world goes on, and so before that begins a new life in the archive.
     backup: Option<Result<Option<Backup>, String>>,
+    pub(super) horizon: Horizon,
     peers: Vec<Disagreement>,
 }
 
@@ -137,7 +139,10 @@ impl Account {
     ) -> Self {
         let life = archived_as(name, forecast.nonce, survey);
         let backup = life.and_then(|(name, nonce)| backups.look_up(name, nonce));
+        let horizon = (life.zip(backups.bucket()))
+            .and_then(|((name, nonce), bucket)| horizon::find(bucket, name, nonce).ok());
         Self {
+            horizon: horizon.unwrap_or_default(),
             node: String::new(),
             forecast,
             backup,

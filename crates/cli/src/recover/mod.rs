@@ -4,6 +4,7 @@
 
 mod account;
 mod directory;
+mod horizon;
 mod lost;
 mod revival;
 mod stale_logs;
@@ -217,11 +218,16 @@ impl Recover {
         }
 
         let EntryId { epoch, index } = last;
-        let order = Request::post(
-            format!("{verb}?world={world}&epoch={epoch}&index={index}"),
-            "",
-        );
-        let answer = self.cluster.send_to(&stopped.urls[&node], &order);
+        let order = |more: &str| {
+            let path = format!("{verb}?world={world}&epoch={epoch}&index={index}{more}");
+            (self.cluster).send_to(&stopped.urls[&node], &Request::post(path, ""))
+        };
+        let horizon = account.filter(|_| verb == ACCEPT_LOSS).map(|it| it.horizon);
+        let answer = match order(&horizon::parameters(horizon.unwrap_or_default())) {
+            // A node of an earlier release does not know those parameters.
+            Err(refusal) if refusal.is_malformed() => order(""),
+            answer => answer,
+        };
         if answer.is_ok_and(|it| !list(&it["worlds"]).is_empty()) {
             progress.revived.insert(name.to_owned());
             progress.is_waiting = true;

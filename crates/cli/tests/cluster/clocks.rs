@@ -30,7 +30,7 @@ pub(crate) fn write_skew(ahead: &Path, seconds: i64) {
 }
 
 /// An ended node forgets what time it was, and when it last ran, and so believes its calendar when it starts.
-fn forget_the_time(stage: &Stage, node: usize) {
+pub(crate) fn forget_the_time(stage: &Stage, node: usize) {
     forget_the_leads(stage, node);
     _ = std::fs::remove_file(stage.data(node).join("last-time"));
     // With no note it would go by the times of its log's files.

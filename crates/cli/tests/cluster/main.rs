@@ -46,6 +46,7 @@ mod lives;
 mod loss_reports;
 mod losses;
 mod lost_directory;
+mod lost_futures;
 mod matches;
 mod monitoring;
 mod names;

@@ -8,7 +8,9 @@ use tempfile::TempDir;
 use crate::outside::{crates, set_secret, ship};
 use crate::restore_plans::{attempt, flag, now, publish, wait_for_whole_archive};
 use crate::restore_sequels::life_in;
-use crate::rig::{Newcomer, Stage, assert_says, interrupted_request, run, wait_until};
+use crate::rig::{
+    Newcomer, Stage, assert_says, held_request, interrupted_request, run, wait_until,
+};
 
 const LONG_AGO: &str = "2020-01-01T00:00:00Z";
 
@@ -224,6 +226,43 @@ fn a_world_with_no_module_keeps_what_it_has_been_told_through_two_losses() {
         stage.order(&format!("restore --all {}", flag(&folder)));
         assert_eq!(told(&stage), before);
     }
+}
+
+#[test]
+fn a_world_with_no_module_gets_the_rest_of_its_orders_once_after_its_restore_was_cut_short() {
+    let folder = TempDir::new().unwrap();
+    let mut stage = cluster("caravan", &folder, &[], &[]);
+    let restore = format!("restore --all {}", flag(&folder));
+    let set = |stage: &Stage, words| stage.order(&format!("setting {words} --world bare"));
+    let cut_short = |stage: Stage| {
+        let stage = replace_cluster(stage, &folder);
+        held_request(
+            stage.command().args(restore.split(' ')),
+            &stage.urls[0],
+            "settings/",
+        );
+        stage
+    };
+    stage.order("world create bare");
+    set(&stage, "set motd hello");
+    set(&stage, "set shop open");
+
+    stage = cut_short(cut_short(stage));
+    set(&stage, "set shop shut");
+    stage.order(&restore);
+
+    let [motd, shop] =
+        [("motd", "hello"), ("shop", "shut")].map(|it| json!({"name": it.0, "value": it.1}));
+    let settings = set(&stage, "list")["settings"].take();
+    assert!(
+        [&motd, &shop]
+            .iter()
+            .all(|it| settings.as_array().unwrap().contains(it)),
+        "{settings}"
+    );
+    set(&stage, "unset motd");
+    stage.order(&restore);
+    assert_eq!(set(&stage, "list")["settings"], json!([shop]));
 }
 
 #[test]

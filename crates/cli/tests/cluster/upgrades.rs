@@ -280,3 +280,23 @@ fn a_soak_does_not_pass_over_a_panic_that_a_restart_has_wiped_from_a_copys_log()
     }
     output(&mut rollout(&stage, "--soak=0")).unwrap();
 }
+
+#[test]
+fn those_who_watch_an_event_hear_the_one_that_the_upgrade_reducer_emits() {
+    let stage = orchard(2, 1);
+    let players = NODES.map(|node| Player::bound_to(&stage, node));
+    let heard = players.each_ref().map(|player| {
+        player.watch(&["SELECT * FROM harvest"]);
+        player.record::<(u8, u32)>("harvest")
+    });
+
+    let consent = ["--destroy", "--break-clients", "--reuse=tree.years"];
+    publish(&stage, 4, &consent).unwrap();
+
+    for (player, heard) in players.iter().zip(heard) {
+        player.run::<()>("fence", &(0_u8, true));
+        assert_eq!(heard.so_far().len(), 1);
+        assert!(was_undisturbed(player), "{:?}", player.events());
+    }
+    stage.settle();
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_actor::{Effect, Fault, FromExecutor, Published, ToGateway};
-use reprise_query::{Catalog, Passage};
+use reprise_query::{Catalog, Event, Passage};
 use reprise_types::TableId;
 use reprise_types::input::{Batch, Input};
 use reprise_types::upgrade::Plan;
@@ -35,10 +35,22 @@ impl Running {
         self.catalog_version.publishes += 1;
         self.add_predicates(&catalog);
 
-        let at = self.at();
+        let (mut at, end) = (self.at(), self.world.position());
+        at.position = plan.as_ref().and(self.world.switched_at()).unwrap_or(end);
         let (changes, events) = (&mut self.output.changes, &mut self.output.events);
+        self.handover.changes = Default::default();
+        // The upgrade reducer's events follow the switch, if the world has taken a position for them.
+        if at.position < end {
+            let events = events.iter().map(|it| Event {
+                table: it.table,
+                row: &it.row,
+                changes_before: 0,
+            });
+            self.handover.changes.push(at.position, end, &[], events);
+        }
         let is_written = |table: TableId| {
-            changes.iter().any(|it| it.table == table) || events.iter().any(|it| it.table == table)
+            changes.iter().any(|it| it.table == table)
+                || at.position == end && events.iter().any(|it| it.table == table)
         };
         let published = Arc::new(Published {
             catalog_version: self.catalog_version,
@@ -50,7 +62,6 @@ impl Running {
         });
         changes.clear();
         events.clear();
-        self.handover.changes = Default::default();
         self.tell_view_actors(effects, || FromExecutor::Published(published.clone()));
         Ok(())
     }

@@ -48,7 +48,11 @@ impl Running {
             }
             ToExecutor::Outside(ticket) => Some(self.answer(
                 ticket,
-                Done::Outside(position, self.world.outside().clone()),
+                Done::Outside(
+                    position,
+                    self.world.outside().clone(),
+                    self.world.ancestors().into(),
+                ),
             )),
             ToExecutor::Blame(viewer) => self.read_limiter.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),

@@ -18,6 +18,8 @@ pub(crate) struct Beginner {
     reign: (Epoch, LogIndex),
     /// Whether the beginning has been logged in that epoch, or was not needed.
     has_begun: bool,
+    /// How far the worlds that had taken this one's place had come, if a loss has given them up.
+    pub(crate) lost_successors: Option<Position>,
 }
 
 impl Beginner {
@@ -76,7 +78,9 @@ impl Beginner {
         let beginning = Beginning {
             era,
             revision: agreed.revision(),
-            predecessors: row.and_then(|it| directory::last_position(directory.tables(), &it.name)),
+            predecessors: (row.filter(|_| may_be_new))
+                .and_then(|it| directory::last_position(directory.tables(), &it.name))
+                .max(self.lost_successors),
         };
         if may_be_new && delivery.is_running() && !is_replaying {
             start_clock(context);

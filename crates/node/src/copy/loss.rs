@@ -1,7 +1,7 @@
 //! A copy's part in an accepted loss: saying what it has, standing if it has the most, and keeping it if the
 //! world goes on without it.
 
-use reprise_actor::survey::{Condition, Gap, Holding};
+use reprise_actor::survey::{Condition, Gap, Holding, Horizon};
 use reprise_directory::{self as directory, calls};
 use reprise_replication::rules::era;
 use reprise_replication::{Group, Log};
@@ -47,8 +47,19 @@ impl WorldCopy {
     }
 
     /// Returns whether the world was waiting for that. A request that was held up finds another log.
-    pub(crate) fn accept_loss(&mut self, last: EntryId, context: &mut Context<'_>) -> bool {
+    pub(crate) fn accept_loss(
+        &mut self,
+        last: EntryId,
+        horizon: Horizon,
+        context: &mut Context<'_>,
+    ) -> bool {
         let is_due = self.service.is_incomplete() && self.group.log().last() == last;
+        if is_due {
+            self.beginner.lost_successors = horizon.position;
+            // While the world's time is ahead of the calendars, nothing else would take it past what is given up.
+            let now = context.now();
+            (horizon.time.into_iter()).for_each(|it| context.world_clock().raise(it, now));
+        }
         let stands = is_due && self.group.accept_loss(context);
         // A lone voter has been elected already.
         self.begin_era(context);

@@ -69,10 +69,10 @@ impl Replicator {
                 };
                 return self.tell_fleet(event, now, effects);
             }
-            Loss::Accepted(world, last) => {
+            Loss::Accepted(world, last, horizon) => {
                 let mut stands = false;
                 self.with_copy(world, now, effects, |copy, context| {
-                    stands = copy.accept_loss(last, context)
+                    stands = copy.accept_loss(last, horizon, context)
                 });
                 stands.then_some(world)
             }

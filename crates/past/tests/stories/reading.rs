@@ -170,6 +170,36 @@ fn a_state_is_refuted_if_the_copies_were_paused_and_the_replay_is_not() {
 }
 
 #[test]
+fn a_switch_that_its_events_follow_is_listed_and_read_at_its_own_position() {
+    let mut studio = Studio::begun();
+    studio.publish("orchard-2");
+    let consents = [
+        "scrap",
+        "tree.height",
+        &reprise_types::upgrade::reuse("tree.years"),
+    ];
+    let switch = Position(studio.publish_destroying("orchard-4", &consents).0 - 1);
+    studio.call("fence", (1u8, true));
+    attest(&mut studio, &[None, None]);
+    let publishes = Filter {
+        reducer: Some("(publish)".into()),
+        ..Filter::default()
+    };
+
+    let latest = studio.past().latest(ALL, &publishes, 1).unwrap();
+    let state = studio.past().state_at(Point::Position(switch)).unwrap();
+
+    assert_eq!(
+        (latest[0].position, state.confirmed_at),
+        (switch, Some(switch))
+    );
+    assert_eq!(
+        rows(&studio, Point::Position(switch), "SELECT id FROM plot"),
+        json!([{"id": 9}])
+    );
+}
+
+#[test]
 fn going_on_to_the_next_comparison_does_not_change_the_answer() {
     let mut studio = Studio::bank(2);
     let [first, _] = [(); 2].map(|()| studio.transfer(0, 1, 1));

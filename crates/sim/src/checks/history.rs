@@ -43,6 +43,8 @@ pub(crate) struct History {
     entries: Vec<(Entry, Position)>,
     /// The world after each input.
     checkpoints: BTreeMap<Position, Checkpoint>,
+    /// Where the step of each switch ended. That is one position on if it had events, with the same tables.
+    switch_ends: BTreeMap<Position, Position>,
     runs: BTreeMap<Position, Run>,
     calls: BTreeMap<(SessionId, Sequence), Position>,
     /// Each caller's keys in the order that they first ran, and where they ran.
@@ -128,6 +130,7 @@ impl History {
             replay,
             entries: Vec::new(),
             checkpoints: [(Position(0), first)].into(),
+            switch_ends: BTreeMap::new(),
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
@@ -249,7 +252,8 @@ impl History {
 
     /// The tables at a position that some copy claims to have reached.
     pub(super) fn state_at(&self, position: Position, promise: Promise) -> Checked<&State> {
-        let checkpoint = self.checkpoints.get(&position);
+        let checkpoint =
+            (self.checkpoints).get(self.switch_ends.get(&position).unwrap_or(&position));
         let problem = || format!("no input of {} ends at position {position}", self.name);
         Ok(&checkpoint.ok_or_else(|| promise.broken(problem()))?.state)
     }
@@ -375,8 +379,14 @@ impl History {
             self.rises.push((self.revision(), nodes));
         }
 
+        if self.replay.switched_at() == Some(next) && output.published {
+            self.switch_ends.insert(next, self.position());
+        }
+        let heard_at = self.switch_ends.get(&next).copied().unwrap_or(next);
         let state = match &mut self.sequel {
-            Some(sequel) => sequel.note((next, &batch.inputs[0]), self.replay.tables(), &output),
+            Some(sequel) => {
+                sequel.note((heard_at, &batch.inputs[0]), self.replay.tables(), &output)
+            }
             None => self.compare_with_model(batch, &output)?,
         };
         if self.name == DIRECTORY && !output.changes.is_empty() {

@@ -110,7 +110,8 @@ impl Simulation {
         }
         let text = format!("an operator accepts the loss in world {world}");
         self.trace.note(self.agenda.now(), &[], text);
-        let order = RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last));
+        let order =
+            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last, Default::default()));
         self.ask_as_operator(candidate, order, String::new());
     }
 

@@ -56,6 +56,11 @@ impl Model {
         if beginning.era <= self.era {
             return;
         }
+        if Features::at(self.revision).eras_pass_lost_successors {
+            self.position = self
+                .position
+                .max(beginning.predecessors.unwrap_or_default());
+        }
         let eras = beginning.era - std::mem::replace(&mut self.era, beginning.era);
         let first =
             now.max(self.position.0 + std::mem::take(&mut self.session_offset) + UNKNOWN_POSITIONS);

@@ -92,6 +92,12 @@ impl Model {
         self.state = upgraded;
         self.paused_until.clear();
         self.hook(Trigger::Upgrade, Identity::OWNER, super::Source::World);
+        if let Some(run) = self.step.runs.last_mut().filter(|it| !it.events.is_empty())
+            && Features::at(self.revision).events_follow_the_switch
+        {
+            self.position.0 += 1;
+            run.position = self.position;
+        }
         if has_connect && !had_connect && Features::at(self.revision).new_connect_sees_everyone {
             self.have_everyone_arrive_again(had_disconnect && has_disconnect);
         }

@@ -261,7 +261,11 @@ impl Game for OrchardGame {
                 let trees = state.rows(state.table("tree")).len() as i128;
                 upsert(state, "basket", vec![Value::Integer(trees)])?;
             }
-            "open_the_gate" => upsert(state, "plot", vec![Value::Integer(9), Value::Bool(true)])?,
+            "open_the_gate" => {
+                upsert(state, "plot", vec![Value::Integer(9), Value::Bool(true)])?;
+                let harvest = [0, 0].map(Value::Integer);
+                (transaction.events).push((state.table("harvest"), harvest.into()));
+            }
             "fence" => upsert(state, "plot", arguments.into())?,
             "plant" => (0..number(1)).try_for_each(|it| plant(state, number(0) + it, number(2)))?,
             "fell" => ensure(state.delete(state.table("tree"), arguments))?,

@@ -101,7 +101,7 @@ pub enum Stage {
     Switched(Position),
     /// It was given up for this reason, and changed nothing.
     Failed(String),
-    /// The tables are converted, but a job is part way through one whose keys change.
+    /// The tables are converted, but a job is part way through one that goes, or whose keys change.
     Waiting {
         /// The job's own table.
         job: String,

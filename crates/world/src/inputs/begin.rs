@@ -3,7 +3,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::Beginning;
-use reprise_types::{ErrorCode, Position, probe};
+use reprise_types::{ErrorCode, Features, Position, probe};
 
 use super::known;
 use crate::limits::UNKNOWN_POSITIONS;
@@ -30,6 +30,10 @@ impl World {
             }
         }
         if it.era > self.era() {
+            if Features::at(self.revision()).eras_pass_lost_successors {
+                self.clock.position =
+                    (self.clock.position).max(it.predecessors.unwrap_or_default());
+            }
             self.begin_era(it.era, out);
         }
         known(self.revision()).map(drop)

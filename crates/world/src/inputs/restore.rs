@@ -198,6 +198,16 @@ impl World {
             return refuse(ErrorCode::Forbidden, problem);
         }
 
+        if matches!(step, Restoration::Begin { .. })
+            && Features::at(self.revision()).restores_erase_no_orders
+            && self.game.check_restoring().is_err()
+            && self.game.outside.has_orders()
+        {
+            let problem = "that world has settings, secrets or senders, which a restore would erase; \
+                           delete it, or choose a new name";
+            return refuse(ErrorCode::Forbidden, problem);
+        }
+
         if let Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. } = step
             && !self.has_room_for_sessions(present.len())
         {
@@ -334,7 +344,9 @@ impl World {
     }
 
     fn carry_ancestors(&mut self, all: &[Ancestor]) -> Result<(), String> {
-        self.game.check_restoring()?;
+        if !Features::at(self.revision()).bare_worlds_know_ancestors {
+            self.game.check_restoring()?;
+        }
         if all.iter().any(|it| it.name.len() > MAX_NAME_BYTES) {
             return Err("an ancestor's name is longer than any world's".into());
         }

@@ -5,6 +5,7 @@
 //! scheduler's time, and subject to the game's verdict.
 
 use reprise_sandbox::HostFault;
+use reprise_types::upgrade::Stage;
 use reprise_types::{Features, Position, SessionId, Trigger, probe};
 
 use crate::sessions::Presence;
@@ -19,6 +20,18 @@ impl World {
     ) -> Result<(), HostFault> {
         let [had_connect, had_disconnect] = self.hooks();
         (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)?;
+        // A transcript takes a transaction's events out of the output.
+        let last = out.transcript.as_ref().and_then(|it| it.last());
+        let last = last.filter(|it| it.position == self.clock.position);
+        // A view that resumes from the switch must be told apart from one that has had these events.
+        if out.published
+            && !last.map_or(&out.events, |it| &it.events).is_empty()
+            && self.switched_at() == Some(self.clock.position)
+            && Features::at(self.revision()).events_follow_the_switch
+            && !self.clock.has_halted()
+        {
+            self.clock.skip(1);
+        }
         let [has_connect, has_disconnect] = self.hooks();
         if has_connect
             && !had_connect
@@ -28,6 +41,14 @@ impl World {
             self.have_everyone_arrive_again(had_disconnect && has_disconnect, out);
         }
         Ok(())
+    }
+
+    /// Where the latest upgrade switched, if it has. Its step may have taken one position more.
+    pub fn switched_at(&self) -> Option<Position> {
+        match self.upgrade()?.stage {
+            Stage::Switched(position) => Some(position),
+            _ => None,
+        }
     }
 
     fn hooks(&self) -> [bool; 2] {

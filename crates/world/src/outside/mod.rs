@@ -187,6 +187,16 @@ impl Outside {
         self.settings.iter()
     }
 
+    /// Whether it has any of what a world may be told before it has a module.
+    pub(crate) fn has_orders(&self) -> bool {
+        let names = self.settings().map(|it| it.0);
+        (names
+            .chain(self.secret_names())
+            .chain(self.accepted())
+            .next())
+        .is_some()
+    }
+
     /// The names of the secrets.
     pub fn secret_names(&self) -> impl Iterator<Item = &String> {
         self.secrets.iter().map(|it| it.0)

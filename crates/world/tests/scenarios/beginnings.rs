@@ -61,6 +61,18 @@ fn an_era_begins_beyond_those_that_were_given_up_even_if_time_has_stood_still() 
 }
 
 #[test]
+fn an_era_begins_beyond_a_successor_that_was_given_up() {
+    let far = Position(START.0 as u64 * 2);
+    let is_beyond = |revision| {
+        let mut stage = crate::bulk::published(recorder::module(), revision);
+        stage.apply([begin(1, Some(far))]);
+        stage.world.position() > far
+    };
+
+    assert!(is_beyond(Revision::NEWEST) && !is_beyond(Revision(8)));
+}
+
+#[test]
 fn worlds_that_count_the_same_positions_give_out_different_sessions() {
     let [mut old, mut new] = [1, 2].map(|seed| {
         let mut stage = Stage::unpublished();

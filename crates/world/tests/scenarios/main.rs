@@ -34,6 +34,7 @@ mod sessions;
 mod sieving;
 mod sql_writes;
 mod stage;
+mod switches;
 mod throttling;
 mod timers;
 mod traces;

@@ -40,6 +40,25 @@ fn no_order_is_taken_between_the_steps_and_its_retry_runs_once_the_world_has_ope
 }
 
 #[test]
+fn a_restore_does_not_begin_where_it_would_erase_an_order() {
+    let (old, _) = pair();
+    for order in [
+        Order::Secret("key".into(), Some("sealed".into())),
+        Order::Setting("motd".into(), Some("hello".into())),
+        Order::Accept("east".into(), true),
+    ] {
+        let mut new = empty("west", 3);
+        value(new.ask(Action::Outside(order)));
+        let before = new.world.hashes().state;
+
+        let first = old.world.restoration(50).unwrap().next().unwrap();
+
+        assert_eq!(never_runs(take_step(&mut new, first)), ErrorCode::Forbidden);
+        assert_eq!(new.world.hashes().state, before);
+    }
+}
+
+#[test]
 fn a_run_that_another_has_overtaken_opens_nothing_and_the_other_opens_all() {
     let ((mut old, _), key) = (pair(), u128::MAX);
     value(old.answer(keyed(Identity::OWNER, key, invoke("stock", (9u64, 1u64)))));

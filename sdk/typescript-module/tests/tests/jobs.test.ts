@@ -105,6 +105,16 @@ test("a repeating job stays if another reducer takes it to its end", async () =>
   assert.equal((await world.rows(paydays)).length, 1);
 });
 
+test("a job that is part way through one table cannot go on in another", async () => {
+  const before = "if (job.paid > 0) paydays.sweep(job, paydays, 9, () => {});";
+  const world = await start("null", 2, "", { before });
+
+  await world.wait(seconds(1));
+
+  assert.deepEqual(await gold(world), [1, 1, 0, 0, 0]);
+  assert.match((await world.logs())[0]?.message ?? "", /part way through `purse`, and cannot/);
+});
+
 test("a job cannot sweep a range of an index", async () => {
   const world = await start("null", 9, "paydays.sweep(job, purses.by.key.equal(2), 9, () => {});");
 

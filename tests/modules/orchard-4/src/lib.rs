@@ -1,5 +1,6 @@
 //! It widens a column and the primary key, with a migration function for each of the two versions
-//! that a world may have. Its upgrade reducer writes to a table that players may be watching.
+//! that a world may have. Its upgrade reducer writes to a table that players may be watching,
+//! and emits an event.
 
 #![allow(missing_docs)]
 
@@ -8,7 +9,7 @@ pub mod rules;
 
 use reprise_module::prelude::*;
 
-use self::rules::fence;
+use self::rules::{Harvest, fence};
 
 type TreeId = u64;
 
@@ -83,6 +84,7 @@ pub fn from_third(old: ThirdTree) -> Result<Tree> {
 
 #[reducer(upgrade)]
 pub fn open_the_gate(tx: &mut Tx) -> Result<()> {
+    tx.emit(&Harvest { plot: 0, tag: 0 });
     fence(tx, 9, true)
 }
 

@@ -130,7 +130,11 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         }
         ("POST", ["accept-loss"]) => {
             let (world, last) = surveyed_log(http)?;
-            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))
+            let horizon = reprise_node::survey::Horizon {
+                time: parameter(http, "time_us")?.map(reprise_types::Timestamp),
+                position: parameter(http, "position")?.map(reprise_types::Position),
+            };
+            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last, horizon))
         }
         ("POST", ["archived"]) => {
             let (world, entry) = surveyed_log(http)?;

@@ -21,6 +21,8 @@ use crate::limits::{CONVERTED_TIMER_LEEWAY_BYTES, FOLLOW_US, MAX_FAILED_TIMERS};
 const NO_TABLE: &str = "an upgrade left no table of timers for its row";
 const STALE_CURSOR: &str =
     "an upgrade changed the keys of the table that its job was part way through";
+const STALE_OR_LOST_CURSOR: &str =
+    "an upgrade dropped or changed the keys of the table that its job was part way through";
 const FUNCTION_FAILED: &str = "an upgrade's migration function failed on its row";
 const TOO_COSTLY: &str = "an upgrade had no time or no room to convert its row";
 
@@ -138,7 +140,10 @@ impl Converter<'_, '_> {
     ) -> Result<Result<FailedTimer, &'static str>, LoadError> {
         let old = self.plan.old.table(descent.from);
         if self.rekeying.misleads(&self.plan.old, old, &timer.row) {
-            return Ok(Err(STALE_CURSOR));
+            return Ok(Err(match self.rekeying.drops {
+                true => STALE_OR_LOST_CURSOR,
+                false => STALE_CURSOR,
+            }));
         }
         if self.left_us == 0 {
             return Ok(Err(TOO_COSTLY));

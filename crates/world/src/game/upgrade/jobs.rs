@@ -1,5 +1,5 @@
-//! A job's cursor is a key, and means nothing once an upgrade has changed its table's keys. So the
-//! switch waits until no such job is under way.
+//! A job's cursor is a key, and means nothing once an upgrade has dropped its table or changed its
+//! keys. So the switch waits until no such job is under way.
 
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
@@ -12,9 +12,11 @@ use crate::clock::Clock;
 use crate::game::Game;
 use crate::limits::{JOB_LOOK_INTERVAL, JOB_REST, MAX_WAIT_FOR_JOBS};
 
-/// The keys that an upgrade changes.
+/// The keys that an upgrade changes or drops.
 pub(in crate::game) struct Rekeying {
     tables: Vec<TableId>,
+    /// Whether it drops any of those tables.
+    pub(in crate::game) drops: bool,
     /// Whether the live module marks each cursor that it writes.
     are_cursors_marked: bool,
 }
@@ -43,8 +45,12 @@ impl Game {
         };
         probe::reached("world: an upgrade waits for a job");
         if self.is_paused() || clock.time > since + MAX_WAIT_FOR_JOBS {
+            let verb = match self.rekeying(migration, clock.revision).drops {
+                true => "drops or changes",
+                false => "changes",
+            };
             return Err(format!(
-                "a job in `{job}` is part way through a table whose keys this module changes; \
+                "a job in `{job}` is part way through a table whose keys this module {verb}; \
                  publish again when it has ended"
             ));
         }
@@ -96,8 +102,17 @@ impl Game {
     }
 
     pub(super) fn rekeying(&self, migration: &Migration, revision: Revision) -> Rekeying {
+        let plan = migration.plan();
+        let is_dropped = |&(id, table): &(TableId, &Table)| {
+            Features::at(revision).drops_wait_for_jobs
+                && table.kind != TableKind::Events
+                && plan.heir_of(id).is_none()
+        };
+        let dropped = (0..).map(TableId).zip(&plan.old.tables).filter(is_dropped);
+        let dropped = Vec::from_iter(dropped.map(|it| it.0));
         Rekeying {
-            tables: migration.rekeyed().collect(),
+            drops: !dropped.is_empty(),
+            tables: migration.rekeyed().chain(dropped).collect(),
             are_cursors_marked: Features::at(revision).knows_cursors_by_mark
                 && self.declarations().is_some_and(|it| it.marks_cursors),
         }
@@ -173,6 +188,7 @@ mod tests {
             let tables = vec![TableId(0)];
             let rekeying = Rekeying {
                 tables,
+                drops: false,
                 are_cursors_marked,
             };
             rekeying.misleads(&schema, &table(column, Type::Bytes), &row)

@@ -1,0 +1,24 @@
+//! Its payday goes through the wallets, though the purses are still there.
+
+#![allow(missing_docs)]
+
+#[path = "../../treasury-1/src/rules.rs"]
+pub mod rules;
+
+use reprise_module::prelude::*;
+
+use crate::rules::Payday;
+
+#[table]
+pub struct Purse {
+    #[key]
+    pub hero: u8,
+}
+
+#[reducer(timer)]
+pub fn pay(tx: &mut Tx, payday: Payday) -> Result {
+    tx.sweep(payday, 1, |tx, _, it: rules::Wallet| {
+        rules::note(tx, it.hero)
+    })?;
+    Ok(())
+}
