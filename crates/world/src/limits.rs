@@ -182,7 +182,7 @@ pub(crate) const MAX_FORMS_TRIED: usize = 16;
 pub(crate) const MAX_IDLE_ROW_BYTES: usize = 1024;
 /// A timer's rows are brought into the cache no sooner than this, or they would be gone again before it fires.
 pub(crate) const TIMERS_WARMED_AHEAD: Duration = Duration::from_millis(2);
-/// How long an upgrade that changes a table's keys waits for the jobs that are part way through it.
+/// How long an upgrade that drops a table or changes its keys waits for the jobs that are part way through it.
 pub const MAX_WAIT_FOR_JOBS: Duration = Duration::from_secs(300);
 /// How often it looks at them meanwhile.
 pub const JOB_LOOK_INTERVAL: Duration = Duration::from_millis(100);

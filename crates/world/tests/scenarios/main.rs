@@ -35,6 +35,7 @@ mod sharing;
 mod sieving;
 mod sql_writes;
 mod stage;
+mod switches;
 mod throttling;
 mod timers;
 mod traces;
