@@ -54,7 +54,8 @@ impl Simulation {
         };
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
-        let since = self.unsampled_until().map_or(since, |it| it.max(since));
+        self.samples_owed_from = self.samples_owed_from.max(self.unsampled_until());
+        let since = self.samples_owed_from.map_or(since, |it| it.max(since));
         require!(
             promise,
             self.now() < (since + RECOVERY_BOUND).max(calm + bound),

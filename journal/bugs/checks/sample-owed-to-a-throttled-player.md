@@ -6,6 +6,7 @@
 
 **Cause.** The check was wrong. The player watched a query with `EVERY`, and as the storm ended was told to wait 52 s before reading again. The manual says that such a query's runs count towards that limit.
 
-**Fix.** While a player with samples is behind, the 20 s count from when they were last told that they may read again. The sample is still owed then.
+**Fix.** If a player with samples is found behind, the 20 s count from when they were told that they may read again. The sample is still owed then, and in that seed came at once.
+A first fix ended the extension as the sample came, which left no time for the checks that follow it.
 
 **Test.** That seed failed the same way until this change.
