@@ -17,7 +17,7 @@ On twelve machines the replicator's thread took 0.54 of a core with 15,000 playe
 | A played world in which nothing happens | A sample of its receipts' age in 5 s, and an audit in 10 to 25 | |
 | A late voter or gateway | Nothing more | More work is the last thing that it needs |
 
-The small night below logs 1,800 entries and 400 rounds a second. So it needs about 6,400 turns, and had 10,000.
+The small night below logs 1,800 entries and 275 rounds a second. So it needs about 5,500 turns, and had 10,000.
 
 ## What it did cost
 
@@ -28,7 +28,7 @@ A build with counters noted each turn, each message by its kind, and the line th
 | Entries | 2,370 | 1,980 | |
 | Turns | 11,900 | 12,200 | |
 | Reviews, which each cost two to three short turns | 2,400 | 3,700 | |
-| Of those, for an event that was not routine | 560 | 2,400 | Standing waits, traces and calls for relief |
+| Of those, for an event that was not routine | 560 | 2,400 | Under overload, mostly standing waits, traces and calls for relief |
 | Raft's messages, beside the items | 1,980 | 4,500 | Heartbeats, their answers, and the empty append and answer that each of those brings |
 | Executors' reports, each with a turn that ran all the parts which move inputs | 4,550 | 3,500 | |
 
@@ -79,14 +79,15 @@ A node's whole time fell by 3 to 5%, since the replicator is a quarter of it her
 
 | Design | Why not |
 |---|---|
-| Sending a poll's messages before its reviews | Reviews are now a seventh of the thread, which is 0.3 ms of a long pass. A replicator that has a core does not rest, and its typical pass is that short |
+| Sending a poll's messages before its reviews | Reviews are now an eighth of the thread, which is 0.3 ms of a long pass. A replicator that has a core does not rest, and its typical pass is that short |
 | No turn for a replica's attestation, while the primary's own is waiting | About 3% of the turns, by count |
 | Short turns for calls for relief | They come every 160 ms, so reviews within 100 would be as many |
 
 ## What stands in the way
 
-**Turns are within a fifth of the limit, and each still takes 25 to 35 µs on these machines.** In a night of 30,000 with these changes, the thread's samples were: the kernel 19%, the node's own code 17, replication and Raft 11, B-trees 10, the allocator 10, copying 7 and hash tables 5.
-With each library's time charged to its caller, writing to peers has 9%, decoding 3, and nothing else over 2.3.
+**Turns are within two fifths of the limit, and each still takes 25 to 35 µs on the shared machine.** The rest are reviews, the reports that follow a tick or a round, and the turns of replicas that have players.
+In a night of 30,000 with the first four of these changes, the thread's samples were: the kernel 19%, the node's own code 17, replication and Raft 11, B-trees 10, the allocator 10, copying 7 and hash tables 5.
+In the small night, with each library's time charged to its caller, writing to peers has 9%, decoding 3, and nothing else over 2.3.
 A primary's two turns for each entry touch a dozen separate allocations, most of them the `raft` crate's. Less would take a row that logs and commits by itself, which [was refused](express-path.md#the-options) so that Raft stands behind every commit.
 
 In `fleet-capacity` the replicator is 22% of a node's time, so even a free one would raise 1,200 players a core only to about 1,540.

@@ -141,7 +141,7 @@ impl CopyMeter {
         *lock(&self.headway) = headway;
     }
 
-    /// How far the copy had come at its last review.
+    /// How far the copy had come at its last review or report.
     pub fn position(&self) -> Position {
         lock(&self.headway).position
     }
