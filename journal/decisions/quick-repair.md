@@ -31,7 +31,7 @@ directory's own move changes no controller. A move that is under way ends first:
 **A new node gets a fair sample** (`plan/balance.rs`). Played worlds move first, but only while that also evens out the played worlds, and their weights. By the old rule, which was hidden by its slowness, the count of
 sleepers outweighed all work, so an empty node would have taken all of its zone's busiest worlds. A played world that is no match may go to a new node with a third fewer played worlds once it is 30 s old, and need not rest.
 
-**An empty node keeps to the same budget by itself** (`copy/rebuild.rs`, `host/rebuild_queue.rs`). It cannot tell which worlds are played, so their primaries say so, with one new message. A request also moves a copy ahead,
+**An empty node keeps to the same budget by itself** (`copy/rebuild.rs`, `host/copy_queue.rs`). It cannot tell which worlds are played, so their primaries say so, with one new message. A request also moves a copy ahead,
 and HTTP is passed on meanwhile. A copy gives up its place after two seconds and its rows' time, or half a second with no primary, so worlds that are stuck hold up no others.
 A sleeper lends its snapshot without waking. A copy that was only moved sleeps again after two seconds, and not five minutes.
 

@@ -298,7 +298,11 @@ impl Group {
             index: LogIndex(request.index),
         };
         let epoch = self.epoch();
-        if merit(rival, last) > merit(self.life, self.log().last())
+        // Two that are both reluctant must not both withdraw.
+        let declines = self.election.is_reluctant
+            && self.raft.raft.state == StateRole::Follower
+            && last == self.log().last();
+        if (declines || merit(rival, last) > merit(self.life, self.log().last()))
             && request.term > epoch.0
             && self.raft.raft.state != StateRole::Candidate
             && !self.is_forced()

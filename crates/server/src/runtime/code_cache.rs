@@ -1,7 +1,7 @@
 //! Keeps large modules' machine code in the data folder, so that a restart or a waking world need not compile it again.
 //!
 //! A file is a tag and the code. The tag is keyed by the node's secret, this very program and the compiler's settings
-//! for this processor. A file that is torn, damaged, forged or from elsewhere is therefore ignored, and nothing is synced.
+//! for this processor. A file that is torn, damaged, forged or from elsewhere is therefore ignored.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::SystemTime;
 
-use reprise_os::fs::{HeldFolder, OpenOptionsExt};
+use reprise_os::fs::{HeldFolder, OpenOptionsExt, sync_folder};
 use reprise_os::{machine, process};
 use reprise_sandbox::{Compilation, Runtime};
 
@@ -93,7 +93,10 @@ impl Entry<'_> {
         let mut options = OpenOptions::new();
         let mut file = (options.write(true).create_new(true).mode(0o600)).open(&self.path)?;
         file.write_all(blake3::keyed_hash(&self.key, code).as_bytes())?;
-        file.write_all(code)
+        file.write_all(code)?;
+        // A power cut is just when the code is needed.
+        file.sync_all()?;
+        sync_folder(self.folder)
     }
 }
 

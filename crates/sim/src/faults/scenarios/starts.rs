@@ -41,6 +41,33 @@ impl Simulation {
         self.finish()
     }
 
+    /// It has lost every seat. The played world is sent what it has missed first, and the others a few at a time.
+    pub(super) fn returning_node_catches_up_in_turns(&mut self) -> Checked {
+        let world = self.play_beside_idle_worlds()?;
+        let [.., away] = self.cast(world);
+        self.switch_off(away);
+        self.until_without_seats(&[away])?;
+        let waiting = self.slow_the_first_replays(away, world);
+        let entries = |it: &Self, world| it.checker.ledger.last_entry(away, world);
+        let before = Vec::from_iter(waiting.iter().map(|&it| entries(self, it)));
+
+        self.switch_on(away)?;
+        self.until("the played world's seat", |it| {
+            it.voters(world).contains(&away)
+        })?;
+        self.run_for(ms(1000))?;
+        require!(
+            Promise::Upkeep,
+            waiting.iter().map(|&it| entries(self, it)).eq(before),
+            "node {away} has been sent a log out of its turn"
+        );
+        self.release_hung_actors();
+        self.until("every seat", |it| {
+            (waiting.iter()).all(|&world| it.voters(world).contains(&away))
+        })?;
+        self.finish()
+    }
+
     pub(super) fn returning_node_loads_no_moved_copy(&mut self) -> Checked {
         // Otherwise the copies would be sent back to the empty node at once.
         self.settings.tuning.settling_time = ms(120_000);
@@ -56,11 +83,18 @@ impl Simulation {
         self.switch_on(away)?;
         self.run_for(ms(1500))?;
         self.release_hung_actors();
-        let has_none = |it: &Self| (waiting.iter()).all(|&w| !it.checker.ledger.holds(away, w));
+        // A world may be sent back to the empty node meanwhile, and is then loaded by right.
+        let moved = |it: &Self| {
+            let is_moved = |&&world: &&WorldId| {
+                directory::copy(it.directory(), world, away).is_none()
+                    && it.checker.ledger.holds(away, world)
+            };
+            Vec::from_iter(waiting.iter().filter(is_moved).copied())
+        };
         self.until("them to be dropped", |it| {
-            has_none(it) || it.require_unloaded(away, &waiting).is_err()
+            moved(it).is_empty() || it.require_unloaded(away, &moved(it)).is_err()
         })?;
-        self.require_unloaded(away, &waiting)?;
+        self.require_unloaded(away, &moved(self))?;
         self.finish()
     }
 
