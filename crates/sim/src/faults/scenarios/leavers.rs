@@ -1,5 +1,7 @@
 //! Scenarios in which a world moves under its players.
 
+use std::collections::BTreeSet;
+
 use reprise_directory as directory;
 use reprise_types::probe;
 
@@ -9,7 +11,7 @@ use crate::cluster::Address;
 use crate::simulation::Simulation;
 
 impl Simulation {
-    /// By the time that a drained node's copy is removed, it has no player left to close.
+    /// By the time that a drained node's copy is removed, the players that it had have gone.
     pub(super) fn leaver_sees_its_players_off(&mut self) -> Checked {
         self.gather()?;
         let world = self.play()?;
@@ -17,13 +19,18 @@ impl Simulation {
         self.until_whole()?;
         self.until("a player", |it| it.host_of(0).is_some())?;
         let leaver = self.host_of(0).expect("it was waited for");
+        // Others may come at the last moment.
+        let guests = |it: &Self| {
+            let here = (0..it.settings.players).filter(|&id| it.host_of(id) == Some(leaver));
+            BTreeSet::from_iter(here.filter_map(|id| it.players[id].session()))
+        };
+        let before = guests(self);
 
         self.drain(leaver)?;
         self.until("its copy to be removed", |it| {
             directory::copy(it.directory(), world, leaver).is_none()
         })?;
-        let left = (0..self.settings.players).filter(|&it| self.host_of(it) == Some(leaver));
-        let left = left.count();
+        let left = guests(self).intersection(&before).count();
         require!(
             Promise::Progress,
             left == 0,
