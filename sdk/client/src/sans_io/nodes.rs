@@ -210,6 +210,16 @@ impl Nodes {
         self.search = None;
     }
 
+    /// A link has been given up after long doubt. One of the world's nodes that has answered meanwhile has had no
+    /// hello, and may hold the client once it has. So strangers wait again.
+    pub(super) fn end_doubt(&mut self, now: Moment) {
+        let answers = |it: &Node| it.reach == Reach::Presumed && self.serving.contains(&it.url);
+        let has_answer = self.known.iter().any(answers);
+        if let Some(search) = self.search.as_mut().filter(|_| has_answer) {
+            search.informed_at = now;
+        }
+    }
+
     /// For how long the client had been searching by then.
     fn searched_for(&self, at: Moment) -> Duration {
         (self.search.as_ref()).map_or(Duration::ZERO, |it| at.since(it.began))

@@ -209,6 +209,15 @@ namespace Reprise
             }
         }
 
+        /// <summary>
+        /// A link has been given up after long doubt. One of the world's nodes that has answered meanwhile has had no
+        /// hello, and may hold the client once it has. So strangers wait again.
+        /// </summary>
+        public void EndDoubt(double now)
+        {
+            if (known.Any(node => node.Reach == Reach.Presumed && serving.Contains(node.Url))) informedAt = now;
+        }
+
         public void EndSearch() => searchBegan = null;
 
         /// <summary>For how long the client had been searching by then.</summary>

@@ -397,6 +397,7 @@ namespace Reprise
             {
                 watch.BeMorePatient(Now);
                 Leave(Unavailable($"{link.Node.Url} went silent"), Failure.Silent);
+                nodes.EndDoubt(Now);
             }
         }
 

@@ -171,6 +171,15 @@ export class Nodes {
     };
   }
 
+  /**
+   * A link has been given up after long doubt. One of the world's nodes that has answered meanwhile has had no
+   * hello, and may hold the client once it has. So strangers wait again.
+   */
+  endDoubt(now: number): void {
+    const answers = (node: Node) => node.reach === "presumed" && this.#serving.includes(node.url);
+    if (this.#search && this.#known.some(answers)) this.#search.informedAt = now;
+  }
+
   endSearch(): void {
     this.#search = undefined;
   }

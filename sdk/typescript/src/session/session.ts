@@ -201,6 +201,7 @@ export class Session {
     } else if (alarm === "leave") {
       this.#watch.beMorePatient(now);
       this.#leave(unavailable(`${link.node.url} went silent`), "silent");
+      this.#nodes.endDoubt(now);
     }
   }
 
