@@ -274,7 +274,10 @@ impl Nodes {
                 newest.dialled_at + grown.max(sockets.head_start)
             })
         } else {
-            let newest = ahead.rfind(|it| !it.is_repeat);
+            // Strangers are asked only in case, so they hold up none of the world's own nodes.
+            let is_ignored =
+                |url| !self.is_stranger(node) && self.strangers().any(|it| it.url == url);
+            let newest = ahead.rfind(|it| !it.is_repeat && !is_ignored(it.url.as_str()));
             newest.map(|it| it.dialled_at + sockets.head_start.min(MAX_HEAD_START))
         };
 

@@ -156,8 +156,10 @@ namespace Reprise
 
             // A client that no node answers suspects itself, or a crowd, and slows down.
             var isSlow = node.Reach == Reach.Silent || sockets.LeadTo(node) || unanswered >= Limits.MaxUnanswered;
+            // Strangers are asked only in case, so they hold up none of the world's own nodes.
+            Func<Node, bool> isIgnored = other => !IsStranger(node) && known.Contains(other) && IsStranger(other);
             // The nodes' own URLs may lead nowhere, so they never hold up a front door.
-            var ahead = sockets.Attempts.LastOrDefault(it => (isSlow || !it.IsRepeat) && (node != frontDoor || it.Node == node));
+            var ahead = sockets.Attempts.LastOrDefault(it => (isSlow || !it.IsRepeat && !isIgnored(it.Node)) && (node != frontDoor || it.Node == node));
             if (ahead == null) return due;
             var wait = isSlow
                 ? Math.Max(Math.Min(SearchedFor(ahead.DialledAt), Limits.MaxBackoff), sockets.HeadStart)

@@ -226,9 +226,13 @@ export class Nodes {
 
     // A client that no node answers suspects itself, or a crowd, and slows down.
     const isSlow = node.reach === "silent" || leadTo(sockets, node) || unanswered >= MAX_UNANSWERED;
+    // Strangers are asked only in case, so they hold up none of the world's own nodes.
+    const isIgnored = (other: Node) => !this.#isStranger(node) && this.#strangers.includes(other);
     // The nodes' own URLs may lead nowhere, so they never hold up a front door.
     const ahead = sockets.attempts.filter(
-      (it) => (isSlow || !it.isRepeat) && (node !== this.#frontDoor || it.node === node),
+      (it) =>
+        (isSlow || (!it.isRepeat && !isIgnored(it.node))) &&
+        (node !== this.#frontDoor || it.node === node),
     );
     const dialledAt = ahead[ahead.length - 1]?.dialledAt ?? -Infinity;
     const wait = isSlow
