@@ -18,7 +18,7 @@ All figures here are of 5,000 players and 0.2 GB, on a 32-core EPYC virtual mach
 | **One player** | **110** | **220** | **200** |
 | 2,400 moves of 2 ms, on the 18 cores that are free | 270 more, if all come at once | About 35 more, since they come as their calls do | 270 more, if all come at once |
 
-A move is 0.9 to 1.5 ms of jobs, 0.35 of a gateway and 0.15 of the view actor. The client's 0.3 and the handshake's 0.1 are estimates.
+A move is 0.9 to 1.5 ms of jobs, 0.35 of a gateway and 0.15 of the view actor. The client's 0.3, the handshake's 0.1 and the table's last three rows are estimates.
 So the election is not in the way, and no time-out was changed. The crowd's queue is. **Its order matters as much as its length:** a player makes a call every 167 ms, so one who has made none can wait at no cost.
 
 ## Where the time went
@@ -65,7 +65,7 @@ No change makes a client or a node suspect another sooner. `far-players` and `sq
 |---|---|---|
 | The first suspect: asking for the view only after the welcome | 474; 475, beside 489; 572. With time stolen, 611; 611 | It is not the cause |
 | The second: no wait before leaving a node that says `CutOff` | Not timed at an isolation | That wait follows a false alarm, and the trace of a whole run had none |
-| [Two rounds of resumes at once](crowded-failovers-rounds.patch), and smaller jobs | Without it, 368; 351; 412. With four rounds, 277; 413; 355 | The jobs and the view actor do take turns, but no core was free for the overlap. Try it on separate machines |
+| [Two rounds of resumes at once](crowded-failovers-rounds.patch), and smaller jobs | Without it, 368; 351; 412. With four rounds, 277; 413; 355 | The jobs and the view actor do take turns, but probably no core was free for the overlap. Try it on separate machines |
 | Rounds of 64 views, not 256 | 1,049; 882, with time stolen | Worse |
 | Loading every view that has hashes, in place of resuming it | 379; 433; 386 | No quicker, and it sends more |
 | A client that is owed nothing waits up to 300 ms before it dials | 297, beside 436 to 489. With every gateway used, 160 and 270 | It works, but would freeze the watchers of every small world too. Ordering the queue on the nodes delays no one while there is room |
@@ -74,7 +74,7 @@ No change makes a client or a node suspect another sooner. `far-players` and `sq
 ## Wrong guesses
 
 - That the load generator was late, and so excused its nodes' silence. No client did.
-- That the view actor's turns with its jobs halved the rate of resumes. The cores were the bound.
+- That the view actor's turns with its jobs halved the rate of resumes. Overlapping them changed little.
 
 ## What stands in the way
 

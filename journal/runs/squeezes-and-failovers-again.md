@@ -42,4 +42,4 @@ The shape has changed. The welcome comes later and with the view, and the calls 
 - **The view is asked for behind the hello.** In a crowd, the first players' resumes may then delay the last ones' welcomes, and calls are sent only after a welcome. Asking early only on a first connection would show it.
 - **A client that has had a false alarm waits before it leaves a node that says `CutOff`,** for 120 ms or more. An older node closed its socket. That would fit the isolated primary's later leaving.
 
-Runs with each switched off were prepared. The first ones collapsed, old and new alike, since other work had taken the cores, and the rest were not made.
+Runs with each switched off were prepared. The first ones collapsed, old and new alike, since other work had taken the cores, and the rest were not made. [A later trace](../decisions/crowded-failovers.md) found other causes.
