@@ -156,8 +156,10 @@ namespace Reprise
 
             // A client that no node answers suspects itself, or a crowd, and slows down.
             var isSlow = node.Reach == Reach.Silent || sockets.LeadTo(node) || unanswered >= Limits.MaxUnanswered;
+            // Strangers are asked only in case, so they hold up none of the world's own nodes.
+            Func<Node, bool> isIgnored = other => !IsStranger(node) && known.Contains(other) && IsStranger(other);
             // The nodes' own URLs may lead nowhere, so they never hold up a front door.
-            var ahead = sockets.Attempts.LastOrDefault(it => (isSlow || !it.IsRepeat) && (node != frontDoor || it.Node == node));
+            var ahead = sockets.Attempts.LastOrDefault(it => (isSlow || !it.IsRepeat && !isIgnored(it.Node)) && (node != frontDoor || it.Node == node));
             if (ahead == null) return due;
             var wait = isSlow
                 ? Math.Max(Math.Min(SearchedFor(ahead.DialledAt), Limits.MaxBackoff), sockets.HeadStart)
@@ -207,6 +209,15 @@ namespace Reprise
                 if (now >= node.RestsUntil) node.RestsUntil = double.NegativeInfinity;
                 if (now >= node.Turn + Limits.FailureRemembered) node.Turn = double.NegativeInfinity;
             }
+        }
+
+        /// <summary>
+        /// A link has been given up after long doubt. One of the world's nodes that has answered meanwhile has had no
+        /// hello, and may hold the client once it has. So strangers wait again.
+        /// </summary>
+        public void EndDoubt(double now)
+        {
+            if (known.Any(node => node.Reach == Reach.Presumed && serving.Contains(node.Url))) informedAt = now;
         }
 
         public void EndSearch() => searchBegan = null;

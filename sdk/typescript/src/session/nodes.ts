@@ -171,6 +171,15 @@ export class Nodes {
     };
   }
 
+  /**
+   * A link has been given up after long doubt. One of the world's nodes that has answered meanwhile has had no
+   * hello, and may hold the client once it has. So strangers wait again.
+   */
+  endDoubt(now: number): void {
+    const answers = (node: Node) => node.reach === "presumed" && this.#serving.includes(node.url);
+    if (this.#search && this.#known.some(answers)) this.#search.informedAt = now;
+  }
+
   endSearch(): void {
     this.#search = undefined;
   }
@@ -217,9 +226,13 @@ export class Nodes {
 
     // A client that no node answers suspects itself, or a crowd, and slows down.
     const isSlow = node.reach === "silent" || leadTo(sockets, node) || unanswered >= MAX_UNANSWERED;
+    // Strangers are asked only in case, so they hold up none of the world's own nodes.
+    const isIgnored = (other: Node) => !this.#isStranger(node) && this.#strangers.includes(other);
     // The nodes' own URLs may lead nowhere, so they never hold up a front door.
     const ahead = sockets.attempts.filter(
-      (it) => (isSlow || !it.isRepeat) && (node !== this.#frontDoor || it.node === node),
+      (it) =>
+        (isSlow || (!it.isRepeat && !isIgnored(it.node))) &&
+        (node !== this.#frontDoor || it.node === node),
     );
     const dialledAt = ahead[ahead.length - 1]?.dialledAt ?? -Infinity;
     const wait = isSlow
