@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{Moment, NodeId, Position, Timestamp, WorldId};
+use reprise_types::{NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::clients::Caller;
@@ -18,6 +18,8 @@ use crate::simulation::Simulation;
 pub(crate) const RECOVERY_BOUND: Duration = Duration::from_secs(20);
 /// How long a fleet may take over its upkeep: a grace period, and a dozen worlds moved one at a time.
 const UPKEEP_BOUND: Duration = Duration::from_secs(60);
+/// A node's word that a player must wait to read is taken for only this long after the storm.
+const LONGEST_READ_DEBT: Duration = Duration::from_secs(60);
 /// How late a timer may be, by the slowest calendar.
 const TIMER_SLACK: Duration = Duration::from_secs(2);
 /// A timer that is due within this much of its world's time must fire, whatever the calendars say.
@@ -46,7 +48,7 @@ impl Simulation {
         // This comes last, so that the operator's time is added to no other debt's bound.
         let held = || Some((Promise::Progress, self.owed_to_held_publishers()?));
         let Some((promise, debt)) = debt.or_else(held) else {
-            return Ok(!self.rot_a_snapshot());
+            return Ok(self.are_late_samples_taken()? && !self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
@@ -54,8 +56,6 @@ impl Simulation {
         };
         // What waits for an operator cannot be owed from before they may step in.
         let since = self.storm.publish_held_at.unwrap_or(self.storm.ends);
-        self.samples_owed_from = self.samples_owed_from.max(self.unsampled_until());
-        let since = self.samples_owed_from.map_or(since, |it| it.max(since));
         require!(
             promise,
             self.now() < (since + RECOVERY_BOUND).max(calm + bound),
@@ -212,19 +212,6 @@ impl Simulation {
         reached >= Some(finish) && self.checker.ledger.has_caught_up(node, world)
     }
 
-    /// A view that is behind is owed no sample until its player may read again.
-    fn unsampled_until(&self) -> Option<Moment> {
-        let finish_line = self.finish_line.as_ref()?;
-        let waits = self.players.iter().filter_map(|player| {
-            let until = player
-                .unsampled_until()
-                .filter(|&it| it > self.storm.ends)?;
-            let history = &self.checker.histories[player.realm];
-            (!player.has_seen(finish_line[player.realm], history)).then_some(until)
-        });
-        waits.max()
-    }
-
     fn owed_to_views(&self, finish_line: &[Position]) -> Option<String> {
         self.players.iter().enumerate().find_map(|(id, player)| {
             let (history, finish) = (
@@ -237,8 +224,35 @@ impl Simulation {
                     history.name
                 )
             };
-            (self.owes_service(player.realm) && !player.has_seen(finish, history)).then(debt)
+            let may_lack_samples = player.reads_again_at > self.storm.ends;
+            let has_all = player.has_seen(finish, history)
+                && (may_lack_samples || player.has_sampled(finish, history));
+            (self.owes_service(player.realm) && !has_all).then(debt)
         })
+    }
+
+    /// A player who has been reading too much is owed samples only once they may read again. This comes after every
+    /// other debt, so that their wait is added to no other's bound.
+    fn are_late_samples_taken(&self) -> Checked<bool> {
+        let mut are_taken = true;
+        for (id, player) in self.players.iter().enumerate() {
+            let history = &self.checker.histories[player.realm];
+            let finish = self.finish_line.as_ref().map(|it| it[player.realm]);
+            if player.reads_again_at > self.storm.ends
+                && self.owes_service(player.realm)
+                && finish.is_some_and(|it| !player.has_sampled(it, history))
+            {
+                let since = (player.reads_again_at).min(self.storm.ends + LONGEST_READ_DEBT);
+                require!(
+                    Promise::Progress,
+                    self.now() < since + RECOVERY_BOUND,
+                    "player {id} has no new sample of {}, long after they could read again",
+                    history.name
+                );
+                are_taken = false;
+            }
+        }
+        Ok(are_taken)
     }
 
     /// A world whose time is ahead of the calendars has no late timer, and must still fire them.

@@ -66,8 +66,6 @@ pub(crate) struct Simulation {
     pub(crate) imminent_timers: Option<Vec<Option<Timestamp>>>,
     /// Whether they have, so that only the fleet's upkeep is left.
     pub(crate) has_served: bool,
-    /// When a player whose samples were behind that line could read again. The other debts come after theirs.
-    pub(crate) samples_owed_from: Option<Moment>,
 }
 
 pub(crate) enum Event {
@@ -155,7 +153,6 @@ impl Simulation {
             finish_line: None,
             imminent_timers: None,
             has_served: false,
-            samples_owed_from: None,
             dice,
             settings,
             storm,

@@ -6,7 +6,7 @@
 
 **Cause.** The check was wrong. The player watched a query with `EVERY`, and as the storm ended was told to wait 52 s before reading again. The manual says that such a query's runs count towards that limit.
 
-**Fix.** If a player with samples is found behind, the 20 s count from when they were told that they may read again. The sample is still owed then, and in that seed came at once.
-A first fix ended the extension as the sample came, which left no time for the checks that follow it.
+**Fix.** That player's samples are a last debt of their own, owed 20 s after the wait ends, and no later than 80 s after the storm whatever the node has said. The rest of their view, and every other debt, keeps its bound.
+A first fix moved every debt's bound, and trusted any wait. Its second reader rejected it.
 
 **Test.** That seed failed the same way until this change.

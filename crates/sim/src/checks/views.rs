@@ -190,13 +190,15 @@ impl ViewCheck {
         (self.rows_are_true(least.max(core.position()), Lag::Allowed, core, history)).is_ok()
     }
 
-    /// Whether the view has reached `position`, or there was nothing on the way for it.
+    /// Whether each of its samples is as of `position` or later.
+    pub(crate) fn has_sampled(&self, position: Position, core: &Core, history: &History) -> bool {
+        let has_samples = core.cache().results().any(|it| it.sampled_at().is_some());
+        !has_samples || (self.rows_are_true(position, Lag::OnlyAhead, core, history)).is_ok()
+    }
+
+    /// Whether the rest of the view has reached `position`, or there was nothing on the way for it.
     pub(crate) fn has_had(&self, position: Position, core: &Core, history: &History) -> bool {
         let rows = || self.rows_are_true(position, Lag::Allowed, core, history);
-        let has_samples = core.cache().results().any(|it| it.sampled_at().is_some());
-        if has_samples && (self.rows_are_true(position, Lag::OnlyAhead, core, history)).is_err() {
-            return false;
-        }
         let events = || self.events_are_true(position, &self.queries, &[], false, history);
         core.position() >= position || rows().and_then(|()| events()).is_ok()
     }

@@ -31,7 +31,7 @@ pub(crate) struct Player {
     pub(crate) paused_until: Moment,
     away_until: Moment,
     /// When they were last told that they may read again.
-    reads_again_at: Moment,
+    pub(crate) reads_again_at: Moment,
     /// The game has turned them away since the storm, which is an answer too.
     pub(super) is_banned: bool,
     alarm: Option<Moment>,
@@ -86,15 +86,14 @@ impl Player {
         self.identity != Some(Identity::OWNER) && self.holds.is_none()
     }
 
-    /// Whether the player's view has had everything up to `position`.
+    /// Whether the player's view has had everything but its samples up to `position`.
     pub(crate) fn has_seen(&self, position: Position, history: &History) -> bool {
         (self.client.as_ref()).is_none_or(|it| it.view.has_had(position, &it.core, history))
     }
 
-    /// Until when their samples need not be taken, because they have been reading too much.
-    pub(crate) fn unsampled_until(&self) -> Option<Moment> {
-        let mut results = self.client.as_ref()?.core.cache().results();
-        (results.any(|it| it.sampled_at().is_some())).then_some(self.reads_again_at)
+    /// The same for its samples.
+    pub(crate) fn has_sampled(&self, position: Position, history: &History) -> bool {
+        (self.client.as_ref()).is_none_or(|it| it.view.has_sampled(position, &it.core, history))
     }
 
     /// The session that the player's running client was last welcomed to.
