@@ -31,11 +31,26 @@ The duels were a surprise. Founders took turns to stand, 10 ms apart, which is l
 
 The simulator's mean over 24 matches in each of nine seeds, with one change switched off at a time. The switches were temporary.
 
-TABLE
+| Without | ms | The directory's entries, for 36 matches |
+|---|---|---|
+| Nothing | **62** | **74** |
+| Proposing with no read first | 79 | 78 |
+| The round in the row's own entry | 72 | 174 |
+| Holding attestations until one completes a majority | 62 | 147 |
+| Votes before the question | 80 | 82 |
+| Fetching the template early | 77 | 77 |
+| The beginning and the template in the first append | 73 | 74 |
+| The first primary's serving without a read | 68 | 75 |
+| Acting on attestations that are only logged | 72 | 75 |
+| A replica's read without heartbeats | 67 | 74 |
+| All of those | 153 | 406 |
+
+The old code took 149 to 155 ms. One more change came after this table: the node that was asked is sent the row at its commit, and no longer at its agreement, so that its question about the start is not the last thing to arrive.
+It gains nothing in the simulator, where hand-overs between actors are free, and is there because the night's logs left about 25 ms unexplained. That is not yet confirmed.
 
 No message is new and no input has changed, so nothing waits for a revision. An old founder is asked for its vote as ever, and an old first candidate ignores votes that it has not asked for.
 
-On twelve machines, with all but the last three rows and beside the other work of that day, a match took **137 ms where it had taken 506.** Each figure is one night, on different machines. The nodes' logs divide it, in ms for the typical match:
+On twelve machines, with all but the last two changes, and beside the other work of that day, a match took **137 ms where it had taken 506.** Each figure is one night, on different machines. The nodes' logs divide it, in ms for the typical match:
 
 | From the first primary's hearing of the row | To its copy | To its election | To having run the template | In all |
 |---|---|---|---|---|

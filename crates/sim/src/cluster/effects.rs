@@ -163,6 +163,10 @@ impl Simulation {
             _ if is_restorers(id) => self.step_answered(id, answer),
             _ if is_rewinders(id) => self.rewinder_answered(id, answer),
             _ if is_operators(id) => self.order_answered(node, id, answer),
+            // A quota is first recorded in the directory, whose misled copy may have been given other arguments.
+            Err(error) if has_wrong_directory && error.message.contains("`set_quota` takes") => {
+                self.respond(node, id, Err(ErrorCode::Unknown.because(error.message)))
+            }
             _ => self.respond(node, id, answer),
         }
     }
