@@ -44,7 +44,15 @@ A copy that is asked by a better candidate now puts its own campaign off. Better
 **A returning copy is silent until its turn,** unless a peer speaks to it. Peers speak to every copy that has a seat, so this holds back only those whose worlds serve without them.
 In the second night the survivors' replicators were at 0.75 of a core, and sent 50 s of log to 2,400 copies at once. Two of them took themselves to be stuttering, and shed their players on a third.
 
-RETURN
+On the three nodes above, with 600 players, the lost one came back after 22 s, again and again. It shared its two cores with the players, and the machine's load was 105 to 150. Old and new took turns.
+
+| | Speaking at once | Silent until its turn |
+|---|---|---|
+| The survivors' replicators in their fullest second, in cores. They took 0.45 otherwise | 0.79; 0.79 | 0.58; 0.56; 0.63 |
+| Seconds until half of the copies served | 13.6; 12.6 | 14.5; 13.6; 20.5 |
+| Calls that took over 100 ms, of about 50,000 | 11,414; 835 | 5,205; 3,682; 544 |
+
+So the peak above the usual load is about two fifths of what it was. The calls' times were too noisy to show anything. On a calmer machine and with 700 players they were 2,252 and 6,249 against 232 and 9, but those rounds were cut off after 14 s, which favours the slower return.
 
 **A copy that has been moved away loads nothing.** It speaks last of all, hears that it has no seat, and is dropped. If it is still there after 10 s it loads after all, since an accepted loss may need it.
 
