@@ -73,6 +73,7 @@ Players who were closed by a removal fell from 8,010 to 2,862, while the moves r
 ## The clients
 
 [The search](silent-nodes.md) was run again with the scripts that had shown B8901 and B8902, on six cores. The slowest player was 0.7 and 0.2 s behind the slowest world, where it had been 5 to 17 s. That is one run each.
+Beside a dead machine, the slowest match took 0.5 s (B8903), and none of 3,000 newcomers waited over 4 s (B8904).
 In the reboots above, a player's first answer came 0.2 s after their world served, and 0.5 s at worst, in the one run that was looked at.
 
 ## What stands in the way
