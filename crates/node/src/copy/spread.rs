@@ -189,15 +189,6 @@ impl Spread {
         is_due
     }
 
-    /// Whether to take players from a peer because it is slow. A replica on standby has no players by whose wait it could
-    /// find itself slow too, so it goes by its node's load. Its first player would cost it every entry's turn.
-    fn relieves(&self, peer: NodeId, is_gathered: bool, context: &Context<'_>) -> bool {
-        let node = &context.host.process.waiting_writes;
-        let has_room = node.has_idle_cores() || node.pressure().percent() == 0;
-        self.slow_until.contains_key(&peer)
-            && (has_room || !is_gathered || context.host.peers.is_outpaced(peer))
-    }
-
     /// The peer that can best spare some players, and how many to ask it for.
     fn plan(
         &self,
@@ -209,7 +200,7 @@ impl Spread {
         let tolerated = own + own / TOLERATED_DIVISOR + context.tuning().spare_players;
         let processes = &delivery.progress().processes;
         let spare = |&(peer, boot, players): &_| {
-            let spare = match self.relieves(peer, is_gathered, context) {
+            let spare = match self.slow_until.contains_key(&peer) {
                 true => players,
                 false if players > tolerated && !is_gathered => (players - own) / 2,
                 false => return None,
@@ -293,30 +284,4 @@ fn players_at(node: NodeId, delivery: &Delivery, context: &Context<'_>) -> usize
     let mut processes = delivery.progress().processes.iter();
     let current = processes.find(|it| it.0 == node && Some(it.1) == context.host.peers.boot(node));
     current.map_or(0, |&(.., players)| players)
-}
-
-#[cfg(test)]
-mod tests {
-    use reprise_actor::Pressure;
-
-    use super::*;
-    use crate::fixture::with_context;
-
-    #[test]
-    fn a_standby_replica_on_a_loaded_node_takes_no_players_from_a_slow_primary() {
-        with_context(|context| {
-            let (mut spread, peer) = (Spread::default(), NodeId(2));
-            spread.on_slow_peer(peer, context);
-            let node = &context.host.process.waiting_writes;
-            node.set_batching(true);
-            assert!(spread.relieves(peer, true, context));
-
-            node.set_pressure(Pressure::from_percent(50));
-            assert!(!spread.relieves(peer, true, context));
-            assert!(spread.relieves(peer, false, context));
-
-            node.set_idle_cores(true);
-            assert!(spread.relieves(peer, true, context));
-        });
-    }
 }
