@@ -403,14 +403,15 @@ mod tests {
     #[test]
     fn only_a_gateway_that_is_crowded_or_batching_counts_the_others_writes_in_full() {
         let tuning = Tuning::default();
-        let delay = |here: usize, is_batching| {
+        let delay = |here: usize, on_node: usize, is_batching| {
             let mut schedule = Schedule::new(&tuning);
             schedule.due.resize(here - 1, 0);
-            (schedule.waiting_elsewhere, schedule.is_batching) = (1500 - here, is_batching);
+            (schedule.waiting_elsewhere, schedule.is_batching) = (on_node - here, is_batching);
             schedule.delay()
         };
-        assert_eq!(delay(600, false), tuning.write_gap * 1500);
-        assert_eq!(delay(500, false), tuning.node_write_gap * 1500);
-        assert_eq!(delay(500, true), tuning.write_delay);
+        assert_eq!(delay(600, 1500, false), tuning.write_gap * 1500);
+        assert_eq!(delay(500, 1500, false), tuning.node_write_gap * 1500);
+        assert_eq!(delay(100, 700, true), tuning.write_gap * 2 * 700);
+        assert_eq!(delay(500, 1500, true), tuning.write_delay);
     }
 }
