@@ -31,29 +31,37 @@ fn paying(revision: Revision) -> Stage {
     stage
 }
 
+fn paid_at_switch(next: &str, dropped: &[&str], revision: Revision) -> Vec<u8> {
+    let mut stage = paying(revision);
+    let mut action = publish(module(next), None);
+    if let Action::Publish { destroy, .. } = &mut action {
+        *destroy = dropped.iter().map(|&it| it.into()).collect();
+    }
+    value(stage.ask(action));
+    stage.apply([stage.step(1000)]);
+    while matches!(
+        stage.world.upgrade().unwrap().stage,
+        Progress::Waiting { .. }
+    ) {
+        stage.wait(JOB_LOOK_INTERVAL);
+        stage.apply([stage.step(1000)]);
+    }
+    assert!(stage.world.switched_at().is_some());
+    paid(&stage)
+}
+
 #[test]
 fn an_upgrade_waits_for_a_job_that_is_part_way_through_a_table_which_it_drops() {
-    let paid_at_switch = |revision| {
-        let mut stage = paying(revision);
-        let mut action = publish(module("treasury-3"), None);
-        if let Action::Publish { destroy, .. } = &mut action {
-            *destroy = vec!["purse".into()];
-        }
-        value(stage.ask(action));
-        stage.apply([stage.step(1000)]);
-        while matches!(
-            stage.world.upgrade().unwrap().stage,
-            Progress::Waiting { .. }
-        ) {
-            stage.wait(JOB_LOOK_INTERVAL);
-            stage.apply([stage.step(1000)]);
-        }
-        assert!(stage.world.switched_at().is_some());
-        paid(&stage)
-    };
+    let paid = |revision| paid_at_switch("treasury-3", &["purse"], revision);
+    assert_eq!(paid(Revision::NEWEST), [0, 1, 2]);
+    assert_eq!(paid(BEFORE), [0]);
+}
 
-    assert_eq!(paid_at_switch(Revision::NEWEST), [0, 1, 2]);
-    assert_eq!(paid_at_switch(BEFORE), [0]);
+#[test]
+fn an_upgrade_waits_for_a_job_in_a_table_whose_name_it_gives_to_another() {
+    let paid = |revision| paid_at_switch("treasury-4", &[], revision);
+    assert_eq!(paid(Revision::NEWEST), [0, 1, 2]);
+    assert_eq!(paid(BEFORE), [0]);
 }
 
 #[test]

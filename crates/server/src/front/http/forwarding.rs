@@ -191,7 +191,7 @@ impl Front {
                 return Ok(answer);
             }
         }
-        let request = hyper::Request::from_parts(head, PassedBody::Left(body.into()));
+        let request = offered_modules::whole(head, body);
         self.try_each_voter(request, world, urls, visit).await
     }
 

@@ -68,6 +68,14 @@ pub(super) fn by_hash(head: &Parts, module: &[u8]) -> Option<Request<PassedBody>
     ))
 }
 
+/// A request with its whole body, though it may have come with only a hash.
+pub(super) fn whole(mut head: Parts, body: Bytes) -> Request<PassedBody> {
+    head.headers.remove(TRANSFER_ENCODING);
+    head.headers.remove(MODULE_HASH_HEADER);
+    head.headers.insert(CONTENT_LENGTH, body.len().into());
+    Request::from_parts(head, PassedBody::Left(body.into()))
+}
+
 /// A larger body is read only once its caller is known to have the right to publish.
 fn is_worth_naming(module: &[u8]) -> bool {
     module.len() > SMALL_BODY_BYTES
@@ -93,6 +101,17 @@ mod tests {
         let found = offered.resolve(caller, request.headers(), Bytes::new());
         assert!(found.as_ref().is_none_or(|it| it == module));
         found.is_some()
+    }
+
+    #[test]
+    fn a_publish_that_came_by_its_hash_is_passed_on_whole() {
+        let module = module(1, 100_000);
+        let came = by_hash(&Request::new(()).into_parts().0, &module).unwrap();
+
+        let passed = whole(came.into_parts().0, module);
+
+        assert_eq!(passed.headers()[CONTENT_LENGTH], "100000");
+        assert!(!passed.headers().contains_key(MODULE_HASH_HEADER));
     }
 
     #[test]

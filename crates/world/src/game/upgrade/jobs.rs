@@ -1,5 +1,5 @@
-//! A job's cursor is a key, and means nothing once an upgrade has dropped its table or changed its
-//! keys. So the switch waits until no such job is under way.
+//! A job's cursor is a key, and means nothing once an upgrade has dropped its table, changed its keys or
+//! given its name to another. So the switch waits until no such job is under way.
 
 use reprise_store::Migration;
 use reprise_types::upgrade::Stage;
@@ -106,7 +106,10 @@ impl Game {
         let is_dropped = |&(id, table): &(TableId, &Table)| {
             Features::at(revision).drops_wait_for_jobs
                 && table.kind != TableKind::Events
-                && plan.heir_of(id).is_none()
+                && plan.heir_of(id).is_none_or(|(heir, _)| {
+                    // A cursor knows its table only by name.
+                    plan.new.table_id(&table.name).is_some_and(|it| it != heir)
+                })
         };
         let dropped = (0..).map(TableId).zip(&plan.old.tables).filter(is_dropped);
         let dropped = Vec::from_iter(dropped.map(|it| it.0));
