@@ -67,6 +67,17 @@ Standing waits were kept for their count. In an overloaded `fleet-capacity`, the
 
 A node's whole time fell by 3 to 5%, since the replicator is a quarter of it here.
 
+**No gain is shown in `fleet-capacity` as a whole.** These are of 1,800 players on three nodes of one core, which were eight to nine tenths full, on the same busy machine. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Switches taking turns, in three runs: the replicators' ms a second | 671; 620; 661 | 607; 572; 595 |
+| The whole nodes' | 2,795; 2,726; 2,785 | 2,757; 2,697; 2,757 |
+| The two builds in turn: µs an action | 674; 771; 664 | 726; 774; 752 |
+| Their reply p99, ms | 44; 68; 205 | 49; 59; 56 |
+
+The new build took more time in each pair. The machine's load went from 50 to 130 meanwhile, and like runs differ by 16%, so we trust the switches more. That needs a run on quiet cores. Two of the runs with switches missed 134 and 26 calls.
+
 ## What failed, and wrong guesses
 
 - **Fetching a copy's 12.8 kB ahead of its turn gained nothing:** 905 ms a second against 898. The misses are presumably behind its pointers, and in the code.
