@@ -31,6 +31,7 @@ These describe the present design, unless they are listed as replaced.
 | One full world | [What fills it](decisions/what-fills-one-world.md), [healing it](decisions/healing-a-full-world.md) |
 | A fast game, in any engine | [Prediction](decisions/prediction.md), [the world's clock](decisions/world-clock.md), [a client for C](decisions/client-for-c.md), [garbage in C#](decisions/csharp-garbage.md), [stuck ticks](decisions/stuck-ticks.md) |
 | Missing rules | [What cannot be read](decisions/what-cannot-be-read.md), [checked restores](decisions/checked-restores.md), [carrying views by their names](decisions/carrying-views-by-their-names.md), [samples and hidden rows](decisions/samples-and-hidden-rows.md), [named columns](decisions/named-columns.md), [silent nodes](decisions/silent-nodes.md) |
+| A quicker launch night | [A module crosses a link once](decisions/modules-cross-once.md), [fewer turns](decisions/fewer-turns.md), [a match in ten hops](decisions/a-match-in-ten-hops.md), [played worlds first](decisions/played-worlds-first.md), [crowded failovers](decisions/crowded-failovers.md), [short passes and full slices](decisions/full-slices.md), [cold worlds](decisions/cold-worlds.md) |
 | Proof | [The simulator](decisions/simulator.md), [the gate](decisions/a-gate-that-refuses-only-broken-work.md), [Mono's exit](bugs/clients/mono-crashed-at-exit.md), [checking lives](decisions/checking-lives.md), [auditing the directory](decisions/auditing-the-directory.md), [the fault test](decisions/fault-test.md), [real processes](decisions/real-processes.md), [fuzzing](decisions/fuzzing.md), [old data](decisions/old-data.md), [failed seeds become scenarios](decisions/failed-seeds-become-scenarios.md), [two checks that were wrong](decisions/two-checks-that-were-wrong.md), [waiting for players to enter](decisions/entering.md), [a leaner generator](decisions/lean-generator.md) |
 | The code | [Layers and the API](decisions/layers-of-the-node.md), [shared limits](decisions/shared-limits.md), [named features](decisions/named-features.md), [three gates](decisions/three-gates.md), [work that never landed](decisions/unlanded-work.md) |
 
@@ -59,7 +60,8 @@ Measurements and checks, each of its own day.
 | The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md). [30,000 players on twelve machines](runs/night-of-30000.md), and [20,000 worlds on one](runs/twenty-thousand-worlds.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
 | The end of revision 8 | [The figures](runs/figures-at-revision-8.md), [the promise check](runs/promise-check-at-the-end-of-revision-8.md), [how the promises changed](runs/promises-against-f116f0ee.md), [fresh seeds](runs/seeds-at-revision-8.md) and their bugs ([a lone known node](bugs/clients/only-known-node-dies.md), [a starved sample](bugs/queries/frequent-sample-starves-a-slow-one.md), [a corrupt template](bugs/matches/corrupt-template-is-called-too-large.md), [sleepers' seats](bugs/fleet/sleepers-keep-a-dead-seat.md)), [the last losses of restores](runs/last-losses-of-restores.md), [upgrading from f116f0ee](runs/upgrading-from-f116f0ee.md), [two more games](runs/two-more-games.md), [squeezes and failovers](runs/squeezes-and-failovers-again.md) |
-| Checks after 2f4e801e | [The checks, and a count of their finds](runs/finds-after-2f4e801e.md) |
+| Checks after 2f4e801e | [The checks, and a count of their finds](runs/finds-after-2f4e801e.md). After the work on speed, [shared instances](runs/outside-check-of-shared-instances.md) |
+| Speed after 2f4e801e | [Two nights at 2f4e801e](runs/night-of-30000-at-2f4e801e.md), [later nights, with their queues](runs/nights-with-their-queues.md), [a fleet's worst world](runs/a-fleets-worst-world.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
 | Releases | [Every change up to efa92482](runs/changes-before-revision-6.md), [its known issues](runs/known-issues-at-efa92482.md), [its simulator](runs/simulator-at-efa92482.md), [its fault test](runs/fault-test-at-efa92482.md) |

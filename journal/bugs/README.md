@@ -515,6 +515,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B8601](fleet/B8601-moves-that-cannot-end-stop-repair.md) | A drain just after a machine's death stopped repair, and itself, for good |
 | [B8602](fleet/B8602-rollout-beside-sleepers.md) | A rollout cannot finish on nodes that have more sleeping worlds than fit in memory |
 | [B8603](fleet/B8603-sleepers-bar-matches.md) | Sleeping worlds count as memory in use, so nearly empty nodes refuse every new match |
+| [B9874](fleet/B9874-changing-controller-never-balances.md) | A fleet whose directory keeps changing its primary never evens out its load |
+| [Gathering](fleet/gathering-pauses-after-progress.md) | A small world's players were gathered with a pause of 10 s after each two |
 | [B8604](fleet/B8604-zones-trusts-a-successor.md) | `reprise node zones` allowed a restart that stopped worlds, if a dead node's address had a new owner |
 | [B8905](fleet/B8905-zones-blames-every-world.md) | `reprise node zones` named hundreds of worlds when one copy was catching up, and overlooked the directory's moves |
 | [B9001](fleet/B9001-failed-timers-are-not-counted.md) | Failed timers counted towards no cap |
@@ -678,6 +680,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B9804](modules/B9804-failed-timer-is-stranded.md) | Two harmless publishes leave a failed timer that can never be put back |
 | [B9805](modules/B9805-cursor-of-another-table.md) | A job that a publish moves to another table takes its old cursor along |
 | [B9806](modules/B9806-event-of-an-upgrade.md) | An event that an upgrade reducer emits reaches no one |
+| [B9871](modules/B9871-moved-job-never-runs-again.md) | A repeating job that a publish moves to another table never runs again |
+| [B9872](modules/B9872-cursor-passes-with-a-name.md) | A job took its cursor into a new table that had been given its table's name |
+| [B9873](modules/B9873-publish-by-hash-is-passed-on-empty.md) | A publish that came by its hash was passed on without its module |
 | [B9807](modules/B9807-shared-build-dir.md) | With Cargo's `build-dir` shared, a publish sends another checkout's module |
 | [B9808](modules/B9808-slices-in-one-call.md) | A job that takes several slices in one call ends twice, and visits its last rows twice |
 | [B9933](modules/B9933-slices-lose-a-jobs-writes.md) | A repeating job that took several slices in one call lost what its visits wrote to its row |
@@ -932,6 +937,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [B8902](clients/B8902-stranger-costs-a-held-place.md) | When a reboot took over five seconds, players left their place for a node with no copy |
 | [B8903](clients/B8903-match-waits-for-a-dead-node.md) | Making a match took 7 s for each dead node that the client happened to ask |
 | [B8904](clients/B8904-newcomer-beside-a-lost-zone.md) | While a zone was lost, some newcomers could not connect to a world that was serving |
+| [A silent node](clients/silent-node-is-dialled-first.md) | A client dialled the node that had just gone silent before the others |
 | [B9004](clients/B9004-resume-waits-behind-calls.md) | A player who reconnects is kept outside until their own waiting calls have run |
 | [B9102](clients/B9102-command-loses-its-nonce.md) | While the first node in `REPRISE_URL` was cut off, commands that write failed |
 | [B9301](clients/B9301-cpp-wraps-an-argument.md) | C++ committed another number than the game gave |
@@ -1068,6 +1074,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [FUZZ-1](checks/FUZZ-1-rig-never-began.md) | `./x fuzz` could not start |
 | [—](checks/founding-that-no-one-witnessed.md) | A founding that no one is left to have witnessed never begins |
 | [—](checks/upgrade-of-a-full-world.md) | A player whom an upgrade put out of a full world was owed a view |
-| [B8906](checks/B8906-added-night-always-counts.md) | `launch-night --add` says that nothing was stolen, and that the night counts, whatever the generators saw |
+| [B8906](checks/B8906-added-night-always-counts.md) | `launch-night --add` said that nothing was stolen, and that the night counted, whatever the generators saw |
+| [A throttled player](checks/sample-owed-to-a-throttled-player.md) | The simulator owed a sample to a player who was waiting for their limit on reads |
 | | [The linter could fail by chance beside a build](checks/linter-walks-the-build-folder.md) |
 | | [A test of tokens failed by chance when it greeted a socket that the client had dropped](checks/scripted-node-greets-a-dropped-spare.md) |

@@ -12,11 +12,11 @@ It takes a module that changes which table a job sweeps, and the guide does not 
 **Cause.** Read. A cursor names its table, but `sweep` (`sdk/module/src/sweep.rs`) cuts the name off unread. The switch waits only for tables whose converted rows have other keys (`Migration::rekeyed`), and a dropped table has no converted rows.
 
 **Fix.** A cursor is a place in one table only. From revision 9 (`drops_wait_for_jobs`) an upgrade treats a table that it drops like one whose keys change: it waits for the jobs in it, and strands those that have failed there.
-If the old table stays, the world cannot tell what the new module will sweep. So both SDKs fail the slice if its cursor names another of the module's tables, and say which. The job is kept as a failed timer, and can go on once a module sweeps the first table again.
+If the old table stays, the world cannot tell what the new module will sweep. So both SDKs fail the slice if its cursor names another of the module's tables, and say which. A job that runs once is kept as a failed timer, and can go on once a module sweeps the first table again.
 
 **Not chosen.** Starting again in the new table keeps the letter of the promise, and pays the first heroes twice. Having every upgrade wait for every job would let two overlapping jobs hold up all publishes ([B3606](B3606-job-starves-an-upgrade.md)).
 
-**What is left.** A module that was built with an earlier SDK still takes the cursor along if the old table stays.
+**What is left.** A module that was built with an earlier SDK still takes the cursor along if the old table stays. A repeating job fails for good ([B9871](B9871-moved-job-never-runs-again.md)). A table's name could also pass to another ([B9872](B9872-cursor-passes-with-a-name.md)).
 
 **Tests.** Two in `world/tests/scenarios/switches.rs`, of which the first also shows the old behaviour at revision 8, and one in the TypeScript SDK's `jobs.test.ts`. The script no longer shows the bug.
 
