@@ -38,15 +38,14 @@ fn paid_at_switch(next: &str, dropped: &[&str], revision: Revision) -> Vec<u8> {
         *destroy = dropped.iter().map(|&it| it.into()).collect();
     }
     value(stage.ask(action));
-    stage.apply([stage.step(1000)]);
-    while matches!(
-        stage.world.upgrade().unwrap().stage,
-        Progress::Waiting { .. }
-    ) {
-        stage.wait(JOB_LOOK_INTERVAL);
+    while stage.world.candidate().is_some() {
+        if let Progress::Waiting { .. } = stage.world.upgrade().unwrap().stage {
+            stage.wait(JOB_LOOK_INTERVAL);
+        }
         stage.apply([stage.step(1000)]);
     }
-    assert!(stage.world.switched_at().is_some());
+    let upgrade = stage.world.upgrade();
+    assert!(stage.world.switched_at().is_some(), "{upgrade:?}");
     paid(&stage)
 }
 
