@@ -154,9 +154,9 @@ impl Simulation {
     }
 
     fn mislead_until_disputed(&mut self, odd: NodeId, world: WorldId) -> Checked {
-        // A wrong step may be overwritten before any round has seen it.
+        // A wrong step may be overwritten before any round has seen it, and changes no row if the call fails either way.
         let serves = |it: &Self| it.machines[odd.0 as usize - 1].serving.contains(&world);
-        for attempt in 0..40 {
+        for attempt in 0..400 {
             if serves(self) && !self.is_astray(odd, world) {
                 self.mislead(odd, world);
                 if world == WorldId::DIRECTORY {
