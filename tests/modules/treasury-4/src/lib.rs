@@ -19,11 +19,11 @@ pub struct OldPurse {
 pub struct Purse {
     #[key]
     pub name: String,
-    pub hero: u8,
+    pub holder: u8,
 }
 
 #[reducer(timer)]
 pub fn pay(tx: &mut Tx, payday: Payday) -> Result {
-    tx.sweep(payday, 1, |tx, _, it: Purse| rules::note(tx, it.hero))?;
+    tx.sweep(payday, 1, |tx, _, it: Purse| rules::note(tx, it.holder))?;
     Ok(())
 }
