@@ -60,7 +60,7 @@ Measurements and checks, each of its own day.
 | The launch night at full size | [Where the time goes](runs/where-the-time-goes.md), and [in a slice of it](runs/where-a-fleets-time-goes.md). [30,000 players on twelve machines](runs/night-of-30000.md), and [20,000 worlds on one](runs/twenty-thousand-worlds.md) |
 | Checks at revision 8 | Second readings of [keys](runs/second-reading-of-keys.md), [gaps and clocks](runs/second-reading-of-gaps-and-clocks.md), [events and the gate](runs/second-reading-of-events-and-the-gate.md), and [restores in nodes](runs/second-reading-of-restores-in-nodes.md). [An outside check of restores](runs/outside-check-of-restores-by-record.md). [The promise check](runs/promise-check-at-revision-8.md). [What it costs](runs/what-revision-8-costs.md). [Tests that were moved off real nodes](runs/tests-moved-off-real-nodes.md) |
 | The end of revision 8 | [The figures](runs/figures-at-revision-8.md), [the promise check](runs/promise-check-at-the-end-of-revision-8.md), [how the promises changed](runs/promises-against-f116f0ee.md), [fresh seeds](runs/seeds-at-revision-8.md) and their bugs ([a lone known node](bugs/clients/only-known-node-dies.md), [a starved sample](bugs/queries/frequent-sample-starves-a-slow-one.md), [a corrupt template](bugs/matches/corrupt-template-is-called-too-large.md), [sleepers' seats](bugs/fleet/sleepers-keep-a-dead-seat.md)), [the last losses of restores](runs/last-losses-of-restores.md), [upgrading from f116f0ee](runs/upgrading-from-f116f0ee.md), [two more games](runs/two-more-games.md), [squeezes and failovers](runs/squeezes-and-failovers-again.md) |
-| Checks after 2f4e801e | [The checks, and a count of their finds](runs/finds-after-2f4e801e.md). After the work on speed, [shared instances](runs/outside-check-of-shared-instances.md) |
+| Checks after 2f4e801e | [The checks, and a count of their finds](runs/finds-after-2f4e801e.md). After the work on speed, [the quicker core](runs/outside-check-of-the-quicker-core.md) and [shared instances](runs/outside-check-of-shared-instances.md) |
 | Speed after 2f4e801e | [Two nights at 2f4e801e](runs/night-of-30000-at-2f4e801e.md), [later nights, with their queues](runs/nights-with-their-queues.md), [a fleet's worst world](runs/a-fleets-worst-world.md) |
 | Verdicts | [On seeds under stricter checks](runs/seeds-under-stricter-checks.md). [On weaker promises and older reports](runs/verdicts-on-the-promises.md), [on mail for a capped world](runs/mail-for-a-capped-world.md), [on the tests of SQL, files and clients](runs/can-the-tests-of-sql-files-and-clients-fail.md) |
 | The operator's tools | [An outside check at 495c5681](runs/outside-check-of-the-operators-tools-at-495c5681.md), [where features meet](runs/where-features-meet.md) |
