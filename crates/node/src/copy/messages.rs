@@ -172,7 +172,6 @@ impl WorldCopy {
         message: reprise_replication::Message,
         context: &mut Context<'_>,
     ) {
-        self.start.on_spoken_to();
         if message.leads().is_some() {
             self.last_primary = Some(from);
         } else if self.removed_copies.shuts_out(from, &self.group, context) {

@@ -574,7 +574,7 @@ impl WorldCopy {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = (context.host.is_willing_to_lead() || only_stutters)
             && (self.delivery.is_running() || self.sleep.is_resting())
-            && (!self.start.is_unreplayed() || self.sleep.is_resting() || self.group.is_primary())
+            && (self.start.is_over() || self.sleep.is_resting() || self.group.is_primary())
             && !is_straggling
             && !self.would_hold_up_messages(context)
             // Another voter's calendar has settled, so it can log what this copy could not.
@@ -584,9 +584,7 @@ impl WorldCopy {
             .other_voters()
             .any(|it| !context.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
-        if !self.start.is_silent() {
-            (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
-        }
+        (self.group).keep_a_primary(is_willing && !is_in_the_way, context);
         if only_stutters && self.group.is_primary() {
             let is_steady = |&it: &NodeId| context.host.peers.is_steady(it);
             let steady = Vec::from_iter(context.other_voters().filter(is_steady));

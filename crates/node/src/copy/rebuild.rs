@@ -131,7 +131,6 @@ impl WorldCopy {
         };
         if absent.is_empty()
             || !self.is_held()
-            || self.start.is_silent()
             || !self.is_played(context.world, host)
             || !Features::at(host.directory.revision()).played_copies_are_made_first
         {

@@ -236,7 +236,7 @@ impl WorldCopy {
     /// Whether it is meant to serve, and does not yet. One that is moving here is left out, since the fleet
     /// controller has a budget for those.
     pub(crate) fn is_catching_up(&self, tuning: &Tuning, now: Moment) -> bool {
-        (self.service.may_serve_soon(tuning.node_lost, now) || self.start.is_silent())
+        self.service.may_serve_soon(tuning.node_lost, now)
             && !self.moves.is_arriving(self.group.life().node)
             && self.lifecycle.explain().is_none()
             && self.state_manager.stopped().is_none()

@@ -3,9 +3,6 @@
 //! A world needs only this copy's vote and its log in order to serve, as long as another copy has a state. Hundreds of
 //! replays at once would take the processors from the one thread that votes. So a copy that waits for its turn takes
 //! its full part in Raft, and leaves the lead to a peer.
-//!
-//! Peers speak to a copy that has a seat. One that they do not has been away for long, and its primary would send it
-//! all that it has missed. Hundreds of those at once would hold up the primaries' players, so it is silent until its turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,147 +19,91 @@ use crate::limits::{
     SEARCHED_ENTRIES,
 };
 
-pub(super) struct Start {
-    step: Step,
-    is_silent: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Step {
+#[derive(Clone, Copy, Default)]
+pub(super) enum Start {
+    #[default]
+    Over,
     Waiting,
-    /// It has a place in the budget until this moment at most.
-    Running(Goal, Moment),
     /// Its copy has been removed. It loads nothing unless it is still here at this moment.
     Unwanted(Moment),
-    Over,
-}
-
-/// What a copy does with its turn.
-#[derive(Clone, Copy)]
-enum Goal {
-    /// It runs its own log up to this entry. If it has been silent, it then catches up.
-    Replay(LogIndex, bool),
-    /// It is sent what it has missed.
-    CatchUp,
-    /// It hears that it has no seat, and so owes the archive no more than it has.
-    Leave,
+    /// It keeps its place in the budget until it has run this entry, or until this moment.
+    Running(LogIndex, Moment),
 }
 
 impl Start {
     pub(super) fn of(world: WorldId, log: &WorldLog) -> Self {
         let has_past = log.base.0 > LogIndex(0) || !log.entries.is_empty();
-        let waits = has_past && world != WorldId::DIRECTORY && !planted("start-all-at-once");
-        Self {
-            step: if waits { Step::Waiting } else { Step::Over },
-            is_silent: waits && !planted("return-all-at-once"),
+        match has_past && world != WorldId::DIRECTORY && !planted("start-all-at-once") {
+            true => Self::Waiting,
+            false => Self::Over,
         }
     }
 
-    pub(super) fn is_waiting(&self) -> bool {
-        matches!(self.step, Step::Waiting)
+    pub(super) fn is_waiting(self) -> bool {
+        matches!(self, Self::Waiting | Self::Unwanted(_))
     }
 
-    /// Whether it has yet to run its own log.
-    pub(super) fn is_unreplayed(&self) -> bool {
-        !matches!(self.step, Step::Over | Step::Running(Goal::CatchUp, _))
-    }
-
-    /// Whether it says no hello, and does not campaign.
-    pub(super) fn is_silent(&self) -> bool {
-        self.is_silent
-    }
-
-    pub(super) fn on_spoken_to(&mut self) {
-        self.is_silent = false;
+    pub(super) fn is_over(self) -> bool {
+        matches!(self, Self::Over)
     }
 }
 
 impl WorldCopy {
     pub(super) fn review_start(&mut self, context: &mut Context<'_>) {
-        if let Step::Over = self.start.step {
+        if self.start.is_over() {
             return;
         }
-        let step = self.next_step(context);
-        if let Step::Over | Step::Unwanted(_) = step {
+        self.start = self.next_start(context);
+        if matches!(self.start, Start::Over | Start::Unwanted(_)) {
             context.shard.common().starts.remove(context.world);
         }
-        self.start.step = step;
-        // The fleet controller has paced a move, and a sleeper has missed nothing.
-        let is_paced = self.moves.is_arriving(context.config().node) || self.sleep.is_asleep();
-        self.start.is_silent &= self.start.is_waiting() && !is_paced;
-        if self.start.is_silent {
-            self.lifecycle.linger(context);
-        }
-        let is_leaving = matches!(step, Step::Running(Goal::Leave, _) | Step::Unwanted(_));
-        (self.state_manager).put_off_loading(self.start.is_waiting() || is_leaving);
+        self.state_manager.put_off_loading(self.start.is_waiting());
     }
 
-    fn next_step(&mut self, context: &mut Context<'_>) -> Step {
+    fn next_start(&mut self, context: &mut Context<'_>) -> Start {
         let is_unwanted = !self.lifecycle.is_wanted() && !self.group.is_primary();
-        match self.start.step {
-            _ if !self.is_held() || self.has_abandoned() => Step::Over,
-            Step::Running(Goal::Leave, _) if !is_unwanted => self.ask_for_turn(false, context),
-            Step::Running(goal, until) => self.pursue(goal, until, context),
-            Step::Waiting if is_unwanted && !self.start.is_silent => await_removal(context),
-            Step::Unwanted(until) if context.has_come(until) => Step::Over,
-            Step::Unwanted(_) if is_unwanted => self.start.step,
+        match self.start {
+            _ if !self.is_held() || self.has_abandoned() => Start::Over,
+            Start::Over => Start::Over,
+            Start::Running(goal, until) => {
+                let has_ended = match self.delivery.is_running() {
+                    true => self.delivery.progress().index >= goal,
+                    false => self.state_manager.is_held_up(),
+                };
+                match has_ended || context.has_come(until) {
+                    true => Start::Over,
+                    false => self.start,
+                }
+            }
+            Start::Waiting if is_unwanted => {
+                reached("node: a copy that has been moved away loads no state");
+                Start::Unwanted(context.wake_after(context.tuning().request_timeout * 2))
+            }
+            Start::Unwanted(until) if context.has_come(until) => Start::Over,
+            Start::Unwanted(_) if is_unwanted => self.start,
             // A sleeper loads as soon as it is woken. Its upkeep has turns of its own.
-            _ if self.sleep.is_asleep() => Step::Waiting,
-            _ if self.sleep.is_resting() => Step::Over,
-            _ => self.ask_for_turn(is_unwanted, context),
+            _ if self.sleep.is_asleep() => Start::Waiting,
+            _ if self.sleep.is_resting() => Start::Over,
+            Start::Waiting | Start::Unwanted(_) => self.ask_for_turn(context),
         }
     }
 
-    fn ask_for_turn(&mut self, is_unwanted: bool, context: &mut Context<'_>) -> Step {
+    fn ask_for_turn(&mut self, context: &mut Context<'_>) -> Start {
         let (world, log) = (context.world, self.group.log());
-        let is_in_play = self.is_in_play(world, &context.host);
-        // A world that has gone on without this copy has a long log for it, whatever the length of its own.
-        let cost = match is_in_play && self.start.is_silent {
-            true => MOST_START_COST,
-            false => 1 + (log.last().index.0 - log.base().index.0) / ENTRIES_PER_START_COST,
-        };
-        let urgency = match is_in_play && !is_unwanted {
+        let entries = log.last().index.0 - log.base().index.0;
+        let cost = (1 + entries / ENTRIES_PER_START_COST).min(MOST_START_COST);
+        let urgency = match self.is_in_play(world, &context.host) {
             true if self.group.is_primary() => Urgency::Awaited,
             true => Urgency::Played,
             false => Urgency::Idle,
         };
-        if !(context.shard.common().starts).request(world, cost.min(MOST_START_COST), urgency) {
-            return Step::Waiting;
+        if !context.shard.common().starts.request(world, cost, urgency) {
+            return Start::Waiting;
         }
-        reached("node: a starting copy has its turn");
-        let goal = match is_unwanted {
-            true => Goal::Leave,
-            false => Goal::Replay(self.group.commit(), self.start.is_silent),
-        };
-        Step::Running(goal, context.wake_after(context.tuning().node_lost))
+        reached("node: a copy has its turn to load its state");
+        let until = context.wake_after(context.tuning().node_lost);
+        Start::Running(self.group.commit(), until)
     }
-
-    /// A copy that cannot get on gives up its place, or a few such would hold up all the rest.
-    fn pursue(&self, goal: Goal, until: Moment, context: &mut Context<'_>) -> Step {
-        let is_overdue = context.has_come(until);
-        let has_state = self.delivery.is_running();
-        match goal {
-            Goal::Leave if is_overdue || !context.votes() => await_removal(context),
-            _ if is_overdue || !has_state && self.state_manager.is_held_up() => Step::Over,
-            Goal::Replay(last, was_silent)
-                if has_state && self.delivery.progress().index >= last =>
-            {
-                match was_silent {
-                    true => self.pursue(Goal::CatchUp, until, context),
-                    false => Step::Over,
-                }
-            }
-            Goal::CatchUp if self.service.takes_clients() || self.group.primary().is_none() => {
-                Step::Over
-            }
-            _ => Step::Running(goal, until),
-        }
-    }
-}
-
-fn await_removal(context: &mut Context<'_>) -> Step {
-    reached("node: a copy that has been moved away loads no state");
-    Step::Unwanted(context.wake_after(context.tuning().request_timeout * 2))
 }
 
 /// The worlds that were being played when the node stopped, however long ago that was.

@@ -77,7 +77,6 @@ const DIRECTED: &[(&str, &str)] = &[
         "node_returns_empty_beside_many_sleepers",
     ),
     ("start-all-at-once", "rebooted_node_votes_before_it_loads"),
-    ("return-all-at-once", "returning_node_catches_up_in_turns"),
     ("close-a-leavers-players", "leaver_sees_its_players_off"),
     ("scatter-in-a-move", "gathered_world_moves"),
     ("no-slack-for-slow-pings", "bystander_is_pinged_slowly"),

@@ -41,33 +41,6 @@ impl Simulation {
         self.finish()
     }
 
-    /// It has lost every seat. The played world is sent what it has missed first, and the others a few at a time.
-    pub(super) fn returning_node_catches_up_in_turns(&mut self) -> Checked {
-        let world = self.play_beside_idle_worlds()?;
-        let [.., away] = self.cast(world);
-        self.switch_off(away);
-        self.until_without_seats(&[away])?;
-        let waiting = self.slow_the_first_replays(away, world);
-        let entries = |it: &Self, world| it.checker.ledger.last_entry(away, world);
-        let before = Vec::from_iter(waiting.iter().map(|&it| entries(self, it)));
-
-        self.switch_on(away)?;
-        self.until("the played world's seat", |it| {
-            it.voters(world).contains(&away)
-        })?;
-        self.run_for(ms(1000))?;
-        require!(
-            Promise::Upkeep,
-            waiting.iter().map(|&it| entries(self, it)).eq(before),
-            "node {away} has been sent a log out of its turn"
-        );
-        self.release_hung_actors();
-        self.until("every seat", |it| {
-            (waiting.iter()).all(|&world| it.voters(world).contains(&away))
-        })?;
-        self.finish()
-    }
-
     pub(super) fn returning_node_loads_no_moved_copy(&mut self) -> Checked {
         // Otherwise the copies would be sent back to the empty node at once.
         self.settings.tuning.settling_time = ms(120_000);
