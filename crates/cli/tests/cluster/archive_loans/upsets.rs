@@ -59,17 +59,20 @@ fn swap_the_archive_under_a_loan(flags: &[&str], is_late: bool) {
         stage.erase_mark(node).unwrap();
     }
     stage.restart_all(&NODES);
-    let common = archived(&archive, "log").len();
+    let (common, snapshots) = (archived(&archive, "log"), archived(&archive, "snapshots"));
     play(&stage, 2);
     stage.kill_together(&NODES);
 
+    // The copy would have no need of the gate if it could begin from a later snapshot.
+    let mut later = archived(&archive, "snapshots");
+    later.retain(|it| !snapshots.contains(it));
+    later.iter().for_each(|it| fs::remove_file(it).unwrap());
     let own = archived(&archive, "log");
-    let gate = &own[if is_late {
-        own.len() / 2 + common / 2
-    } else {
-        common - 1
-    }];
-    let gate = Gate::at(gate);
+    let gate = match is_late {
+        true => &own[own.len() / 2 + common.len() / 2],
+        false => common.last().unwrap(),
+    };
+    let gate = Gate::at(only_segment_like(gate, &own));
     NODES.iter().for_each(|&node| lose_packs(&stage, node));
     launch_the_lender_alone(&mut stage, flags);
     let mut pipe = find("the copy to read the segment", || gate.reader());
@@ -218,6 +221,24 @@ impl Gate {
         fs::write(&draft, &self.bytes).unwrap();
         draft.persist(&self.path).unwrap();
     }
+}
+
+/// Two copies may each send a segment that ends at one entry, and only one of those is read. This keeps the longest.
+fn only_segment_like<'a>(segment: &Path, all: &'a [PathBuf]) -> &'a Path {
+    let bounds = |path: &Path| {
+        let (last, after) = path.file_name()?.to_str()?.split_once('_')?;
+        after.parse::<u64>().ok().zip(last.parse::<u64>().ok())
+    };
+    let (_, end) = bounds(segment).unwrap();
+    let mut alike = Vec::from_iter(
+        all.iter()
+            .filter(|it| bounds(it).is_some_and(|it| it.1 == end)),
+    );
+    alike.sort_by_key(|it| bounds(it));
+    alike[1..]
+        .iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
+    alike[0]
 }
 
 /// It needs a peer only until the directory has told it where its archive is.
