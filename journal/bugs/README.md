@@ -1076,5 +1076,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 | [—](checks/upgrade-of-a-full-world.md) | A player whom an upgrade put out of a full world was owed a view |
 | [B8906](checks/B8906-added-night-always-counts.md) | `launch-night --add` said that nothing was stolen, and that the night counted, whatever the generators saw |
 | [A throttled player](checks/sample-owed-to-a-throttled-player.md) | The simulator owed a sample to a player who was waiting for their limit on reads |
+| [Two scenes](checks/two-scenes-that-did-not-come-about.md) | A scenario and a test of loans failed because their scenes did not come about |
 | | [The linter could fail by chance beside a build](checks/linter-walks-the-build-folder.md) |
 | | [A test of tokens failed by chance when it greeted a socket that the client had dropped](checks/scripted-node-greets-a-dropped-spare.md) |

@@ -41,7 +41,7 @@ The budget is three for each core, and a copy counts for one to four by the leng
 **The lesser of two candidates makes way** (`election.rs`). With only two voters, two pre-votes that cross are both granted, the vote is split, and the time-out doubles. One world went through six epochs in 5 s.
 A copy that is asked by a better candidate now puts its own campaign off. Better means a longer log, then a seat, then a turn by world. It grants what it always did, so no quorum changes. It makes way once in an epoch, since the other may be unable to win.
 
-**A returning copy is silent until its turn,** unless a peer speaks to it. Peers speak to every copy that has a seat, so this holds back only those whose worlds serve without them.
+**A returning copy was silent until its turn,** unless a peer spoke to it. **That has been taken out,** and is [a patch](played-worlds-first-silence.patch). Peers speak to every copy that has a seat, so this held back only those whose worlds serve without them.
 In the second night the survivors' replicators were at 0.75 of a core, and sent 50 s of log to 2,400 copies at once. Two of them took themselves to be stuttering, and shed their players on a third.
 
 On the three nodes above, with 600 players, the lost one came back after 22 s, again and again. It shared its two cores with the players, and the machine's load was 105 to 150. Old and new took turns.
@@ -54,7 +54,9 @@ On the three nodes above, with 600 players, the lost one came back after 22 s, a
 
 So the peak above the usual load is about two fifths of what it was. The calls' times were too noisy to show anything. On a calmer machine and with 700 players they were 2,252 and 6,249 against 232 and 9, but those rounds were cut off after 14 s, which favours the slower return.
 
-**A copy that has been moved away loads nothing.** It speaks last of all, hears that it has no seat, and is dropped. If it is still there after 10 s it loads after all, since an accepted loss may need it.
+On [twelve machines](../runs/nights-with-their-queues.md), the longest wait after the return was 22.8, 11.8 and 33.7 s with it, and 3.5, 11.5 and 10.2 without. The hosts differed too much to prove harm, but there was no gain, and worlds stayed longer on two overloaded voters.
+
+**A copy that has been moved away loads nothing.** It hears that it has no seat, and is dropped. If it is still there after 10 s it loads after all, since an accepted loss may need it.
 
 **A leaver invites its players away** once it has lost its seat, and the primary keeps the change from the directory until they have gone, for 2 s at most. **A move no longer switches gathering off.** A joiner used to count as a read copy, so the replicas took a small world's players, the leaver among them.
 Players who were closed by a removal fell from 8,010 to 2,862, while the moves rose from 283 to 454. Why those are left was not traced.
@@ -79,7 +81,7 @@ In the reboots above, a player's first answer came 0.2 s after their world serve
 ## What stands in the way
 
 - **The rebooted replicator is full** for its first second. On two cores a message waited 150 to 280 ms there. Idle worlds' hellos and pre-votes are read in the order in which they come, and only their turns give way.
-- **A world has two voters for longer after a return,** by the time for which its copy waits.
+- **A return still holds players for 10 s or more** on separate machines, and the survivors send every copy its log at once.
 - **A large world still gets up to 2 MiB of log in one turn.**
 - **A client trusts a spare socket that has been silent for seconds.** After several power cuts in a row it may say hello on one dead socket after another, and gives each up to 2 s from the opening of each good one.
   A storm whose nodes closed idle sockets after 1.1 s kept a player out for 19 s in that way. As shipped they wait 5 s. Counting that wait from the doubt should cure it, and was not tried.

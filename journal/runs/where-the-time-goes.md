@@ -94,3 +94,34 @@ The hosts stole 8% of a typical node's time, against 12% before, which flatters 
 - So this night says little about a zone's loss, beyond this: the longest wait rose from 27 s to 45, and the checks then found nothing lost.
 
 [A second look at these samples](../decisions/strained-nodes.md) found that most packets went to players, and that it was the processors that were full. [The night of 30,000](night-of-30000.md) has the table after the changes that followed.
+
+## After the work on the night's waits
+
+**Do 250,000 players in 20,000 worlds come through a zone's loss, with every answer checked?** The night of 30,000 has a directory an eighth the size, and no node in it has strangers.
+
+**All played, and nothing was lost or doubled, but 0.4 million calls were missed.** This is one run of afd8dd9eb, with seed 91021. It had 120 nodes of 6 cores, where the nights above had 4, and 122 machines of 4 cores for 110 generators. So the tables do not compare like with like.
+It had TLS and signed tokens, and no archive, LTO or profile. Its returning copies were silent until their turns, which has since been taken out. The hosts stole 3% of a typical node's time, and 42% of the worst one's.
+The zone that led the directory was away for 62 s, and one more node rebooted 12 s into that.
+
+| Phase | The limit | Half of the generators | 90% | The last | The tail | A typical node up to the 90%, in cores of its 6 | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Making the worlds | 9 s: 6,200 core-seconds, on 720 cores | 38 s | 42 s | 53 s | 12 s | Computing 1.3; the tunnel 0.3; stolen 0.1; **idle 4.0.** A flush took 1.2 ms | Slower machines: the last four generators had 12 to 20% stolen |
+| Entering | 5 s, as above | 13 s | 21 s | 27 s | 6 s | Computing 2.4; the tunnel 1.1; stolen 0.3; idle 1.6 | A slower machine, and the worlds of 5,000 |
+| The rollout | 4 s, as above | 27 s | 32 s | 34 s | 2 s | Computing 2.7; the tunnel 1.1; stolen 0.1; idle 1.4. A flush took 2.2 ms | All alike: a node begins three upgrades at once |
+| A call, when calm | 7 ms, or 24 with the 11 ms that a round trip took | Typical: 48 ms | | Slowest 1%: 653 ms | | Computing 2.6; the tunnel 1.1; stolen 0.2; idle 1.5. No queue's slowest 1% passed 22 ms | Not traced. The fullest node had 4,300 players, against 2,050 |
+| A call, in the faults | 160 ms more at the loss | 76 ms inside a node | | Slowest 1%: 3.2 s | | Computing 2.9; the tunnel 1.1; stolen 0.2; idle 1.2 | The survivors' backlogs. A typical generator's longest wait was 7 s at the loss, and 14 after the return |
+
+| | d138fe22 | afd8dd9eb |
+|---|---|---|
+| Actions answered in a second, when calm, of 500,000 | 467,000 | All |
+| The typical calm reply | 197 ms | 48 ms |
+| The longest wait: calm; in the rollout; at the loss; after the return | 45 s in all | 6.8; 5.3; 16; 29 s |
+| Misses | 2.9 million | 415,000, of which 290,000 were refused as `overloaded` |
+| Matches that were not entered | 1,770 of 7,923 | 0 of 8,101 |
+| Making a match | 2.6 s | 213 ms |
+| Invitations taken up | 2.7 million | 1.1 million |
+
+**No world differed from the model, and no outcome was unknown.** Five matches could not be checked, and count as wrong answers. Each ran out of time as its copies' hashes were to be compared, while requests for its nodes timed out.
+With no archive they could not be read again, and one store could not have carried this night: it took 2.5 cores for 30,000 players. Of 67,500 crossings, 359 were missed, and none was lost.
+
+So this night does not repeat the duplicate and the 26 losses of the first, and cannot clear them. [The nights of 30,000](nights-with-their-queues.md#what-stands-in-the-way) show what stands in the way.
